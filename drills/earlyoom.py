@@ -14,9 +14,9 @@ import sys
 import tempfile
 from pathlib import Path
 
-from tidepool.host.runtime import host_memory
-from tidepool.host.runtime.interface import Launch
-from tidepool.host.runtime.process import ProcessRuntime
+from tidepool.drivers.exit.runtime import ProcessRuntime
+from tidepool.drivers.interface import Launch
+from tidepool.drivers.sandbox.guards import host_memory
 from tidepool.model.ids import JobId
 from tidepool.model.job import Cause, Outcome
 from tidepool.model.spec import JobSpec

@@ -12,9 +12,9 @@ from unittest.mock import patch
 from msgspec.structs import replace
 
 from tidepool.__main__ import main
-from tidepool.broker.core.changes import Changes, RefusedError
-from tidepool.broker.core.history import Histories
-from tidepool.broker.core.storage import Storage
+from tidepool.broker.core.accounts.storage import Storage
+from tidepool.broker.core.jobs.changes import Changes, RefusedError
+from tidepool.broker.core.jobs.history import Histories
 from tidepool.host.core.instance import Instance
 from tidepool.model.job import JobRecord, Placement
 from tidepool.model.site_messages import Action

@@ -33,7 +33,7 @@ from drills.unchanged.case import read_case
 from tidepool import process_tree
 from tidepool.checkpoint.capture import native
 from tidepool.checkpoint.tables.arrays import PAGE, equal_runs
-from tidepool.host import stream
+from tidepool.host.peers import stream
 
 LAPS = 7
 STEP_PAGES = 512

@@ -12,7 +12,7 @@ from functools import partial
 from pathlib import Path
 
 from tidepool import process_tree
-from tidepool.host.runtime.freezer import Freezer
+from tidepool.drivers.sandbox.freezer import Freezer
 
 OPENING = """
 import ctypes, os, select, signal, threading, time

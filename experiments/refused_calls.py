@@ -13,9 +13,9 @@ import tempfile
 from dataclasses import replace
 from pathlib import Path
 
-from tidepool.host.runtime.interface import Declined, Frozen, Launch
-from tidepool.host.runtime.snapshot.proof import CarriedInMemory
-from tidepool.host.runtime.snapshot.runtime import SnapshotRuntime
+from tidepool.drivers.interface import Declined, Frozen, Launch
+from tidepool.drivers.snapshot.proof import VirtualFileInMemory
+from tidepool.drivers.snapshot.runtime import SnapshotRuntime
 from tidepool.model.ids import JobId
 from tidepool.model.spec import JobSpec
 
@@ -48,7 +48,7 @@ async def move(program: str, first: Path, second: Path) -> str:
         await sandbox.next_event()
         if not isinstance(frozen := await sandbox.freeze(), Frozen):
             return stderr.read_text()
-        launch = replace(launch, directory=second / "state", carried=CarriedInMemory(frozen.carried))
+        launch = replace(launch, directory=second / "state", carried=VirtualFileInMemory(frozen.carried))
         await asyncio.to_thread(subprocess.check_call, ["cp", "-a", "--no-preserve=xattr", state, second])
         for path in state.rglob("*"):
             for name in os.listxattr(path, follow_symlinks=False):

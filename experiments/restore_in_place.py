@@ -15,11 +15,11 @@ from dataclasses import replace
 from pathlib import Path
 from unittest import mock
 
-from tidepool.host.runtime.interface import Frozen, Launch
-from tidepool.host.runtime.snapshot import layout
-from tidepool.host.runtime.snapshot.calls import Calls
-from tidepool.host.runtime.snapshot.proof import CarriedInMemory
-from tidepool.host.runtime.snapshot.runtime import SnapshotRuntime
+from tidepool.drivers.interface import Frozen, Launch
+from tidepool.drivers.snapshot import layout
+from tidepool.drivers.snapshot.calls import Calls
+from tidepool.drivers.snapshot.proof import VirtualFileInMemory
+from tidepool.drivers.snapshot.runtime import SnapshotRuntime
 from tidepool.model.ids import JobId
 from tidepool.model.spec import JobSpec
 
@@ -55,7 +55,7 @@ async def run(folder: Path, lead: float | None) -> str:
     await sandbox.next_event()
     frozen = await sandbox.freeze()
     assert isinstance(frozen, Frozen)
-    carried = CarriedInMemory(frozen.carried)
+    carried = VirtualFileInMemory(frozen.carried)
     sandbox.set_due(False)
     if lead is None:
         await sandbox.resume()

@@ -14,9 +14,9 @@ import time
 from collections.abc import Callable
 from pathlib import Path
 
-from tidepool.host.runtime.interface import Frozen, Launch, Sandbox
-from tidepool.host.runtime.snapshot.memory.index import spans_of
-from tidepool.host.runtime.snapshot.runtime import SnapshotRuntime
+from tidepool.drivers.interface import Frozen, Launch, Sandbox
+from tidepool.drivers.snapshot.memory.index import spans_of
+from tidepool.drivers.snapshot.runtime import SnapshotRuntime
 from tidepool.model.ids import JobId
 from tidepool.model.spec import JobSpec
 

@@ -14,9 +14,9 @@ from typing import Any
 import pytest
 
 from tidepool import process_tree
-from tidepool.host.runtime.freezer import ptrace
-from tidepool.host.runtime.freezer.mending import Mender
-from tidepool.host.runtime.interface import Declined
+from tidepool.drivers.interface import Declined
+from tidepool.drivers.sandbox.freezer import ptrace
+from tidepool.drivers.sandbox.freezer.mending import Mender
 
 BIRTHS = 2 | 4 | 8
 LEAKS = "echo 'int main(){}' | gcc -fsanitize=address -xc - && ./a.out"

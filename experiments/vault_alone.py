@@ -32,7 +32,7 @@ from tidepool.broker.vault.routes import routes
 from tidepool.broker.vault.service import Vault
 from tidepool.files import segments, wire
 from tidepool.files.pack import pack_inputs
-from tidepool.host.vault import VaultClient
+from tidepool.host.servers.vault import VaultClient
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.job import Head, Stream
 from tidepool.model.spec import Bundle

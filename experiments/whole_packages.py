@@ -13,7 +13,7 @@ from typing import Any
 import msgspec
 import pytest
 
-from tidepool.host.runtime.snapshot import host_files, plan
+from tidepool.drivers.snapshot import host_files, plan
 
 NEW_MOUNTS = 0x20000
 FIRST = 1 << 30  # past the engine's numbers

@@ -60,7 +60,7 @@ unpack() {
 
 # Stops with the fix, such as Ubuntu 24.04's AppArmor step, if a job cannot be sandboxed here.
 check_sandbox() {
-    python -m tidepool.host.runtime
+    python -m tidepool.drivers
 }
 
 # guest_image FOLDER: sets TIDEPOOL_TEST_IMAGE, to an image in that folder which is as new as its recipe.

@@ -31,14 +31,14 @@ from drills.bench.trials import parser_of
 from tidepool.checkpoint.capture.held import Limits
 from tidepool.checkpoint.capture.native import address
 from tidepool.checkpoint.capture.tracker import Tracker
-from tidepool.checkpoint.carried import Extract
 from tidepool.checkpoint.store import CopyStore
 from tidepool.checkpoint.tables.arrays import PAGE, np
+from tidepool.checkpoint.virtual_files import Extract
 from tidepool.host.lending.footprint import use_one_heap
 from tidepool.host.lending.throttle import Throttle
-from tidepool.host.meetings import Contexts, Meetings
 from tidepool.host.mishaps import Mishaps
-from tidepool.host.peers import HostPeers
+from tidepool.host.peers.copies import HostPeers
+from tidepool.host.peers.meetings import Contexts, Meetings
 from tidepool.host.store_adapter import StoreAdapter
 from tidepool.model.fleet import Peer
 from tidepool.model.host_messages import Rendezvous, Transfer

@@ -27,8 +27,8 @@ from msgspec.structs import replace
 from tidepool.client.config import ClientConfig
 from tidepool.client.transport import Transport
 from tidepool.host.core import HostCore, effects, events
-from tidepool.host.link import ControllerLink
-from tidepool.host.memory import Memory
+from tidepool.host.servers.link import ControllerLink
+from tidepool.host.servers.memory import Memory
 from tidepool.model.fleet import Offer
 from tidepool.model.host_messages import (
     Due,

@@ -6,7 +6,7 @@ python -m drills.bench.offers
 import asyncio
 
 from drills.bench.sandbox import running
-from tidepool.host.runtime.interface import SafePoint
+from tidepool.drivers.interface import SafePoint
 
 STYLES = {
     "guest.safe_point()": "guest.safe_point()",

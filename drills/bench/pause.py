@@ -26,13 +26,13 @@ from typing import Any, TypeVar, cast
 
 from drills.bench.datapath import JOB, MIB, push
 from tidepool.checkpoint.store import CopyStore
+from tidepool.drivers.exit.runtime import ProcessRuntime
 from tidepool.host.core import effects, events
-from tidepool.host.inputs import Inputs
+from tidepool.host.inputs.cache import Inputs
 from tidepool.host.instance.worker import Worker
 from tidepool.host.instance.workplace import Services, Workplace
 from tidepool.host.lending import footprint
 from tidepool.host.mishaps import Mishaps
-from tidepool.host.runtime.process import ProcessRuntime
 from tidepool.host.store_adapter import StoreAdapter
 from tidepool.model.host_messages import Prepare
 from tidepool.model.job import Checkpoint, JobRecord, JobState, Output

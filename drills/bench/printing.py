@@ -22,7 +22,7 @@ from drills.bench.imitation import PAUSE_SECONDS, ImitatedHost, Kind, Outfit
 from tidepool.files import blobs, segments
 from tidepool.files.pack import pack_inputs
 from tidepool.host.core import effects, events
-from tidepool.host.vault import VaultClient
+from tidepool.host.servers.vault import VaultClient
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.host_messages import Prepare
 from tidepool.model.ids import Digest, JobId, Ticket

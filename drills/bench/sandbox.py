@@ -14,8 +14,8 @@ from pathlib import Path
 
 from drills.bench import slowdown
 from tidepool import process_tree
-from tidepool.host.runtime.interface import Launch, Sandbox
-from tidepool.host.runtime.process import ProcessRuntime
+from tidepool.drivers.exit.runtime import ProcessRuntime
+from tidepool.drivers.interface import Launch, Sandbox
 from tidepool.model.ids import JobId
 from tidepool.model.spec import JobSpec
 

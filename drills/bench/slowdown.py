@@ -12,10 +12,10 @@ from pathlib import Path
 
 import click
 
-from tidepool.host.runtime import bubblewrap
-from tidepool.host.runtime.interface import Frozen, Launch
-from tidepool.host.runtime.snapshot.proof import CarriedInMemory
-from tidepool.host.runtime.snapshot.runtime import SnapshotRuntime
+from tidepool.drivers.interface import Frozen, Launch
+from tidepool.drivers.sandbox import bubblewrap
+from tidepool.drivers.snapshot.proof import VirtualFileInMemory
+from tidepool.drivers.snapshot.runtime import SnapshotRuntime
 from tidepool.model.ids import JobId
 from tidepool.model.job import Cause, Outcome
 from tidepool.model.spec import JobSpec
@@ -84,7 +84,7 @@ async def inside(launch: Launch, is_restored: bool) -> float:
             await sandbox.next_event()
             frozen = await sandbox.freeze()
             assert isinstance(frozen, Frozen)
-            carried = CarriedInMemory(frozen.carried)
+            carried = VirtualFileInMemory(frozen.carried)
             await sandbox.kill()
             sandbox = await SnapshotRuntime().start(replace(launch, carried=carried))
         (gate := launch.directory / "work/gate").touch()

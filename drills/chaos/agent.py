@@ -17,7 +17,7 @@ from drills.chaos.shell import Shell
 from drills.chaos.verdict import require
 from drills.chaos.worker import Worker
 from tidepool.host.core import effects, events
-from tidepool.host.memory import WRITE_EVERY_SECONDS
+from tidepool.host.servers.memory import WRITE_EVERY_SECONDS
 from tidepool.model.host_messages import (
     AskTail,
     Export,

@@ -8,7 +8,7 @@ from drills.chaos.faults import Faults
 from drills.chaos.layout import Desktop, Layout
 from drills.chaos.machine import Machine
 from drills.chaos.world import World
-from tidepool.host.memory import Known
+from tidepool.host.servers.memory import Known
 from tidepool.model.job import Cause
 
 BROKEN_LAB, BROKEN_HOSTS = "north-z", 20

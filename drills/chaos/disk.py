@@ -8,7 +8,7 @@ from typing import TypeAlias
 from msgspec.structs import replace
 
 from drills.chaos.program import State
-from tidepool.host.memory import Known
+from tidepool.host.servers.memory import Known
 from tidepool.model.ids import JobId
 from tidepool.model.job import Checkpoint
 

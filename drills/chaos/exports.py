@@ -5,8 +5,8 @@ from collections.abc import Callable
 from drills.chaos.process import sleep
 from drills.chaos.shell import Shell
 from tidepool.broker.vault.questions import Answer, FinishInputs, OpenCheckpoint, Question
-from tidepool.host.exports import LEASE_SECONDS
-from tidepool.host.retry import PASSING_CODES, RETRY_SECONDS
+from tidepool.host.servers.exports import LEASE_SECONDS
+from tidepool.host.servers.retry import PASSING_CODES, RETRY_SECONDS
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.host_messages import Export, ExportEnded
 from tidepool.model.spec import Origin

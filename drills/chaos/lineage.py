@@ -6,7 +6,7 @@ import msgspec
 
 from drills.chaos.stage import Stage
 from tidepool.broker.core import Batch
-from tidepool.broker.core.family import Family
+from tidepool.broker.core.jobs.family import Family
 from tidepool.broker.core.schema import Submission, Table
 from tidepool.model.ids import JobId, submission_of, task_of
 from tidepool.model.job import FINAL_STATES, JobRecord, JobState

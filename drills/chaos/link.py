@@ -7,8 +7,8 @@ from drills.chaos.network import End
 from drills.chaos.process import Reply, Task, sleep
 from drills.chaos.shell import Shell
 from tidepool.host.core import events
-from tidepool.host.link import ASK_BROKERS_EVERY_SECONDS, NEEDS_PERSON_SECONDS
-from tidepool.host.pulse import OWN_PAUSE_SECONDS, WELCOME_SECONDS
+from tidepool.host.servers.link import ASK_BROKERS_EVERY_SECONDS, NEEDS_PERSON_SECONDS
+from tidepool.host.servers.pulse import OWN_PAUSE_SECONDS, WELCOME_SECONDS
 from tidepool.model.host_messages import (
     BUSY_BEAT_SECONDS,
     IDLE_BEAT_SECONDS,

@@ -8,9 +8,9 @@ from drills.chaos.barriers import Relay
 from drills.chaos.process import sleep
 from drills.chaos.program import State
 from drills.chaos.shell import Shell
-from tidepool.host import old_peers, stream
 from tidepool.host.core.events import Copy, TransferEnded
-from tidepool.host.meetings import MEET_SECONDS, REACH_SECONDS
+from tidepool.host.peers import old_peers, stream
+from tidepool.host.peers.meetings import MEET_SECONDS, REACH_SECONDS
 from tidepool.model.host_messages import CRAWL_SECONDS, Transfer, TransferFailed, TransferFault, crawl_report
 
 POLL_SECONDS = 0.5

@@ -4,8 +4,8 @@ from drills.chaos.process import sleep
 from drills.chaos.servers import USERS
 from drills.chaos.verdict import require
 from drills.chaos.world import World
+from tidepool.broker.core.accounts.usage import FRESH_SECONDS
 from tidepool.broker.core.schema import Account
-from tidepool.broker.core.usage import FRESH_SECONDS
 from tidepool.model.job import JobState
 
 STEP_SECONDS = 1.0

@@ -17,7 +17,7 @@ from tidepool.host.core import effects, events
 from tidepool.host.core.instance import LAST_SAVE_SECONDS
 from tidepool.host.instance.ending import QUOTA_RETRY_SECONDS
 from tidepool.host.instance.worker import cause_of
-from tidepool.host.retry import PASSING_CODES, RETRY_SECONDS
+from tidepool.host.servers.retry import PASSING_CODES, RETRY_SECONDS
 from tidepool.model.errors import TidepoolError
 from tidepool.model.ids import JobId
 from tidepool.model.job import Cause, Checkpoint, Ending, Outcome, Output, Proposal, SegmentReceipt

@@ -76,7 +76,7 @@ def kvm() -> None:
     admin = deploy()
     say(f"With the real CPU model:\n{doctor('KVM')}")
     assert "/kvm/" not in sh(f"{admin} hosts --json") and "test guest" in doctor("KVM")
-    sh(f'sed -i \'s/"EPYC"/"{STAND_IN_CPU}"/\' /opt/src/tidepool/host/runtime/vm/qemu.py')
+    sh(f'sed -i \'s/"EPYC"/"{STAND_IN_CPU}"/\' /opt/src/tidepool/drivers/vm/qemu.py')
     restart_host()
     say(sh("journalctl -u tidepool-host -o cat | grep KVM | tail -n 1"))
     until(lambda: '"kvm"' in sh(f"{admin} hosts --json"), 60)

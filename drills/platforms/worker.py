@@ -16,11 +16,11 @@ import msgspec
 import zstandard
 from msgspec import Struct
 
-from tidepool.checkpoint.carried import Carried
-from tidepool.host.runtime.interface import Declined, Frozen, Launch, SafePoint, Sandbox
-from tidepool.host.runtime.snapshot.platform import this_platform
-from tidepool.host.runtime.snapshot.proof import CarriedInMemory
-from tidepool.host.runtime.snapshot.runtime import SnapshotRuntime
+from tidepool.checkpoint.virtual_files import VirtualFile
+from tidepool.drivers.interface import Declined, Frozen, Launch, SafePoint, Sandbox
+from tidepool.drivers.snapshot.platform import this_platform
+from tidepool.drivers.snapshot.proof import VirtualFileInMemory
+from tidepool.drivers.snapshot.runtime import SnapshotRuntime
 from tidepool.model.ids import JobId
 from tidepool.model.platforms import Platform
 from tidepool.model.spec import JobSpec
@@ -63,7 +63,7 @@ class Host:
         return receive(self._from, Answer)
 
 
-class _Carried(Carried):
+class _Carried(VirtualFile):
     def __init__(self, snapshot: Snapshot) -> None:
         self.sizes, self._runs = snapshot.sizes, snapshot.runs
 
@@ -136,7 +136,7 @@ async def run(turn: Turn, folder: Path) -> Answer:
 async def _save(sandbox: Sandbox, folder: Path) -> Snapshot | None:
     if not isinstance(frozen := await sandbox.freeze(), Frozen):
         return None
-    carried = CarriedInMemory(frozen.carried)
+    carried = VirtualFileInMemory(frozen.carried)
     runs = {
         name: [(offset, bytes(content)) for offset, content in carried.runs(name)] for name in carried.sizes
     }

@@ -13,7 +13,7 @@ from drills.procedures.machines import READER, READER_LABEL, STEP_SECONDS, Machi
 from drills.procedures.users import Job, Owed
 from drills.real.answers import WrongAnswer, unbroken
 from drills.real.version import Refused
-from tidepool.broker.core.lost_saves import HAS_ENDED
+from tidepool.broker.core.recovery.lost_saves import HAS_ENDED
 from tidepool.client import Client, JobState, Stream
 from tidepool.model.views import JobView
 

@@ -9,7 +9,7 @@ from contextlib import suppress
 from pathlib import Path
 
 from tidepool import process_tree
-from tidepool.host.runtime.freezer.waking import wake
+from tidepool.drivers.sandbox.freezer.waking import wake
 
 _DYING_SECONDS = 30.0
 

@@ -12,7 +12,7 @@ HOT = (
     "tidepool/site/**/*.py",
     "tidepool/policy/*.py",
     "tidepool/host/core/*.py",
-    *(f"tidepool/broker/core/{name}.py" for name in ("changes", "outbox", "sites")),
+    *(f"tidepool/broker/core/{name}.py" for name in ("jobs/changes", "outbox", "sites")),
     "drills/simulator/*.py",
 )
 COLD = {

@@ -9,7 +9,7 @@ from typing import TypeAlias
 from drills.simulator.clock import Clock
 from drills.simulator.streams import Load, Stream
 from drills.simulator.wires import Wire, Wires
-from tidepool.broker.core.uplinks import ASK_SECONDS, Shares, Way
+from tidepool.broker.core.placement.uplinks import ASK_SECONDS, Shares, Way
 
 Ask: TypeAlias = Callable[[str, tuple[Way, ...]], Shares]
 Done: TypeAlias = Callable[[], object]

@@ -25,7 +25,7 @@ def main() -> None:
 def _run_agent(directory: str) -> None:
     """Spares the owner 2 MiB of other commands, and 2 MiB of public authorities, which aiohttp would load."""
     os.environ["SSL_CERT_FILE"] = os.devnull
-    from tidepool.host.runtime import signal_watch
+    from tidepool.drivers.sandbox.guards import signal_watch
 
     signal_watch.load_and_give_up_rights()
     from pathlib import Path

@@ -8,8 +8,8 @@ import aiohttp
 import pytest
 
 from tests.live_folders import found_in
-from tidepool.host.old_peers import COPY_PATH
-from tidepool.host.vault import VaultClient
+from tidepool.host.peers.old_peers import COPY_PATH
+from tidepool.host.servers.vault import VaultClient
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.fleet import Room
 from tidepool.model.host_messages import Hello, Holding, InstanceReport, Phase, ToHost, Vitals, Welcome

@@ -6,7 +6,7 @@ from tests.acceptance.unchanged import finish, submit
 
 SLOW_TO_LET_GO = """
 import time
-from tidepool.host.runtime.snapshot.calls import Calls
+from tidepool.drivers.snapshot.calls import Calls
 Calls.unpark = lambda calls, real=Calls.unpark: time.sleep(4 * calls._is_dumping) or real(calls)
 """
 

@@ -8,7 +8,7 @@ import pytest
 from tidepool.client import JobSpec, TidepoolError
 from tidepool.client.inputs import data_sources
 from tidepool.client.job_file import JobFile, read_job_file
-from tidepool.host.inputs import data_in
+from tidepool.host.inputs.cache import data_in
 
 MIB = 1 << 20
 READER = """

@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 
-from tidepool.host import memory_folders
+from tidepool.drivers.sandbox import memory_folders
 
 # It prints each step once, with the file system that it ran on.
 PROGRAM = """

@@ -8,7 +8,7 @@ from tests.acceptance.unchanged import finish, saved_with_output, submit
 
 TROUBLES = """
 import os
-from tidepool.host.runtime.snapshot.memory.filler import Filler
+from tidepool.drivers.snapshot.memory.filler import Filler
 
 def troubled(self, request, line, serve=Filler._serve):
     trouble = "fail" if self._carried.is_hollow else "stall"

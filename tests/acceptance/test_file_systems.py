@@ -15,10 +15,10 @@ import pytest
 from tests.checkpoint.test_attributes import apply as apply_attributes
 from tidepool.checkpoint.disk.pages import PageFile
 from tidepool.checkpoint.errors import BadCopy
+from tidepool.drivers.interface import Launch
+from tidepool.drivers.sandbox.guards import usage
+from tidepool.drivers.sandbox.guards.space import Space
 from tidepool.files.results import pack_results
-from tidepool.host.runtime import usage
-from tidepool.host.runtime.interface import Launch
-from tidepool.host.runtime.space import Space
 from tidepool.model.errors import TidepoolError
 from tidepool.model.job import Cause
 from tidepool.model.spec import JobSpec

@@ -7,7 +7,7 @@ import pytest
 
 from tests.acceptance.test_after_a_restore import BROKER, SITE, back_up, has_heard_of
 from tidepool.client import Client, JobSpec
-from tidepool.host.memory import Memory
+from tidepool.host.servers.memory import Memory
 from tidepool.model.errors import TidepoolError
 from tidepool.site.stamp_file import StampFile
 

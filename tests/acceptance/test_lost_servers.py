@@ -10,7 +10,7 @@ import pytest
 from tests.acceptance.twins import both_ways
 from tests.server.conftest import use_new_admin_token
 from tidepool.client import Client
-from tidepool.host import vault
+from tidepool.host.servers import vault
 from tidepool.model.errors import TidepoolError
 
 SITE = "campus1-site"

@@ -6,7 +6,7 @@ import pytest
 
 from tests.acceptance.twins import both_ways
 from tests.server.conftest import use_new_admin_token
-from tidepool.host.memory import Memory
+from tidepool.host.servers.memory import Memory
 from tidepool.site.saves_file import SavesFile
 
 

@@ -10,7 +10,7 @@ from tidepool.policy.freshness import RECENT_SECONDS
 
 SLOW_CHECK = """
 import pathlib, sys, time
-from tidepool.host.unpacked import Unpacked
+from tidepool.host.inputs.unpacked import Unpacked
 def check(*arguments, real=Unpacked.check, gate=pathlib.Path(__file__).with_name("gate")):
     while gate.exists():
         gate.with_name("checking").touch()

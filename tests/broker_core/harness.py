@@ -7,7 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from tidepool.broker.core import BrokerCore, Settings
-from tidepool.broker.core.dispatch import MOST_UNSEEN
+from tidepool.broker.core.placement.dispatch import MOST_UNSEEN
 from tidepool.broker.signer import Signer
 from tidepool.model import site_messages as site
 from tidepool.model.errors import TidepoolError

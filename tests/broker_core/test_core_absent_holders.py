@@ -6,7 +6,7 @@ from msgspec.structs import replace
 from tests.broker_core.harness import OFFER, SIGNER, Pool
 from tests.broker_core.test_core_trust import Witnessed, give_back, lose_saves
 from tidepool.broker.backup.restore import _recovered
-from tidepool.broker.core.trust import review_of
+from tidepool.broker.core.recovery.trust import review_of
 from tidepool.model import site_messages as site
 from tidepool.model.host_messages import Holding
 from tidepool.model.job import CommittedSave

@@ -6,8 +6,8 @@ from tests.broker_core.harness import SIGNER, Pool, commit, refused
 from tests.broker_core.test_core_trust import Witnessed, hello_of
 from tidepool.broker.backup.restore import _recovered, _with_new_token
 from tidepool.broker.core import recover
+from tidepool.broker.core.recovery.trust import review_of
 from tidepool.broker.core.sites import VACANT_SECONDS
-from tidepool.broker.core.trust import review_of
 from tidepool.broker.enrolment import _servers, hand_over_rescue_token
 from tidepool.client import ClientConfig
 from tidepool.config.node_file import NodeFile

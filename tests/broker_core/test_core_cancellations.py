@@ -5,7 +5,7 @@ import pytest
 from tests.broker_core.harness import commit
 from tests.broker_core.test_core_trust import Witnessed
 from tidepool.broker.backup.restore import _recovered
-from tidepool.broker.core import cancellations
+from tidepool.broker.core.recovery import cancellations
 from tidepool.model.job import Gap, JobState, Stream
 
 

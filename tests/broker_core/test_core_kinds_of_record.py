@@ -5,7 +5,7 @@ import pytest
 from tests.broker_core.test_core_lost_writes import give_up
 from tests.broker_core.test_core_trust import Witnessed
 from tidepool.broker.backup.restore import _recovered
-from tidepool.broker.core import merging
+from tidepool.broker.core.recovery import merging
 from tidepool.broker.core.schema import Submission, Table
 from tidepool.broker.vault.namespace import Section
 from tidepool.model.job import JobRecord

@@ -7,7 +7,7 @@ from tests.broker_core.test_core_cancellations import start
 from tests.broker_core.test_core_exports import FILES, may_delete, view
 from tests.broker_core.test_core_trust import Witnessed
 from tidepool.broker.backup.restore import _recovered
-from tidepool.broker.core.labels import Label, label_for
+from tidepool.broker.core.recovery.labels import Label, label_for
 from tidepool.model.site_messages import KnownSave, SiteHello
 
 

@@ -9,10 +9,10 @@ from tests.broker_core.test_core_absent_holders import HOSTS
 from tests.broker_core.test_core_trust import give_back, hello_of, lose_saves
 from tidepool.broker.backup.old_ledgers import learn_from
 from tidepool.broker.backup.restore import _recovered
-from tidepool.broker.core import cancellations
-from tidepool.broker.core.schema import SkippedNumbers, Snapshot
-from tidepool.broker.core.storage import LOST_JOBS
-from tidepool.broker.core.trust import review_of
+from tidepool.broker.core.accounts.storage import LOST_JOBS
+from tidepool.broker.core.recovery import cancellations
+from tidepool.broker.core.recovery.trust import review_of
+from tidepool.broker.core.schema import LedgerRows, SkippedNumbers
 from tidepool.model import site_messages as site
 from tidepool.model.reasons import Reason
 from tidepool.model.views import ReleaseRequest
@@ -95,7 +95,7 @@ def test_a_cancellation_does_not_hide_that_output_may_be_lost():
 
 def salvage(pool, backup):
     """No controller says anything."""
-    later = Snapshot(pool.ledger.items())
+    later = LedgerRows(pool.ledger.items())
     pool.ledger = {key: value for key, value in _recovered(backup, [], 0) if key != "doubt/pool"}
     pool.restart()
     learn_from(later, pool.core)
@@ -143,7 +143,7 @@ def test_a_salvaged_ledger_of_0_3_gives_back_its_unsigned_saves():
     job = pool.running()
     backup, latest = list(pool.ledger.items()), save(pool, job)
     record = replace(pool.record(job), saved=replace(latest.saved, mac=""))
-    later = Snapshot((pool.ledger | {f"job/{job}": msgspec.msgpack.encode(record)}).items())
+    later = LedgerRows((pool.ledger | {f"job/{job}": msgspec.msgpack.encode(record)}).items())
     pool.ledger = dict(_recovered(backup, [], 0))
     pool.restart()
     learn_from(later, pool.core)
@@ -171,7 +171,7 @@ def test_a_host_that_saw_a_job_end_stands_in_for_its_lost_controller(copy_comes_
 def test_lost_jobs_copies_are_kept_for_a_day_however_often_the_leader_changes():
     pool = Pool()
     pool.running()
-    pool.checking, row = False, SkippedNumbers(Snapshot([])).add(LOST_JOBS, 10, 100)
+    pool.checking, row = False, SkippedNumbers(LedgerRows([])).add(LOST_JOBS, 10, 100)
     for key, value in row.items():
         pool.core._outbox.put_encoded(key, value)
     pool.flush()
@@ -190,7 +190,7 @@ def test_limits_that_were_raised_after_the_last_save_come_back(is_salvaged):
     pool.core.control.hold("ada", job)
     pool.core.control.release("ada", job, ReleaseRequest(time_limit=3600.0))
     pool.flush()
-    later, record = Snapshot(pool.ledger.items()), pool.record(job)
+    later, record = LedgerRows(pool.ledger.items()), pool.record(job)
     if is_salvaged:
         pool.ledger = dict(_recovered(backup, [], 0))
         pool.restart()
@@ -213,7 +213,7 @@ def test_a_list_that_another_restore_has_emptied_ends_no_job():
     pool = Pool()
     save(pool, job := pool.running())
     restored = _recovered(list(pool.ledger.items()), [], 0)
-    others = SIGNER.stamp(Snapshot(restored).floors().sequence + 1, "another")
+    others = SIGNER.stamp(LedgerRows(restored).floors().sequence + 1, "another")
     pool.ledger = dict(_recovered(restored, [], 0)) | review_of(restored, is_logged=True, is_after_halt=True)
     pool.restart()
     for campus in ("north", "south"):
@@ -247,7 +247,7 @@ def lose_a_release(pool, job, *, is_salvaged=False):
     pool.core.control.release("ada", job, ReleaseRequest(cores=2, time_limit=3600.0))
     pool.flush()
     hello = hello_of("north", pool.core.stamp(), pool.core._outbox.withdrawals.values())
-    later, pool.ledger = Snapshot(pool.ledger.items()), dict(_recovered(backup, [], 0))
+    later, pool.ledger = LedgerRows(pool.ledger.items()), dict(_recovered(backup, [], 0))
     pool.restart()
     if is_salvaged:
         learn_from(later, pool.core)

@@ -12,7 +12,7 @@ from tests.broker_core.test_core_trust import Witnessed, give_back, lose_saves
 from tests.server.test_merged_ledgers import go_back, merge
 from tidepool.broker.backup.restore import _recovered
 from tidepool.broker.core import recover
-from tidepool.broker.core.family import Volume
+from tidepool.broker.core.jobs.family import Volume
 from tidepool.broker.vault.questions import WriteForJob
 from tidepool.model import site_messages as site
 from tidepool.model.errors import Code

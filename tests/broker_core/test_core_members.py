@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from tests.broker_core.harness import SIGNER, Pool, build, commit, refused
 from tidepool.broker.core import recover
-from tidepool.broker.core.accounts import hash_token
+from tidepool.broker.core.accounts.users import hash_token
 from tidepool.broker.core.schema import Table
 from tidepool.model import site_messages as site
 from tidepool.model.errors import Code

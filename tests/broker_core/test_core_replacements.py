@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from tests.broker_core.harness import OFFER, Pool, refused
-from tidepool.broker.core.replacements import ARRIVAL_SECONDS
+from tidepool.broker.core.accounts.replacements import ARRIVAL_SECONDS
 from tidepool.broker.vault.questions import ListResults, ReadInputs, WriteCheckpoint, WriteForJob
 from tidepool.model import site_messages as site
 from tidepool.model.errors import Code

@@ -7,8 +7,9 @@ from tests.broker_core.harness import Pool, commit
 from tidepool.broker.api.batches import RawBatch
 from tidepool.broker.api.call import Call
 from tidepool.broker.api.handlers import HANDLERS
-from tidepool.broker.core import cancellations, outbox
+from tidepool.broker.core import outbox
 from tidepool.broker.core.callers import ChangeId
+from tidepool.broker.core.recovery import cancellations
 from tidepool.model import routes
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.spec import JobSpec

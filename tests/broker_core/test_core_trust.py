@@ -281,7 +281,9 @@ def test_a_second_recovery_leaves_the_gap_of_the_first_to_be_read_by_itself():
 
 @pytest.mark.parametrize("ends_first", [False, True])
 def test_a_task_that_started_in_lost_writes_counts_as_started(ends_first, monkeypatch):
-    monkeypatch.setattr("tidepool.broker.core.cancellations._as_ranges", lambda _: ())  # or it runs again
+    monkeypatch.setattr(
+        "tidepool.broker.core.recovery.cancellations._as_ranges", lambda _: ()
+    )  # or it runs again
     pool = Witnessed()
     pool.core.control.cancel("ada", pool.wanted)
     pool.core.control.cancel("ada", pool.unwanted)

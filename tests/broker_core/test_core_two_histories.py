@@ -7,7 +7,8 @@ from tests.broker_core.test_core_lost_writes import commit_other_output, give_up
 from tests.broker_core.test_core_open_faults import roll_back_every_node
 from tests.broker_core.test_core_trust import restart_a_running_pool
 from tests.server.test_merged_ledgers import NEW, merge, upload
-from tidepool.broker.core import merging, recover
+from tidepool.broker.core import recover
+from tidepool.broker.core.recovery import merging
 from tidepool.broker.vault.namespace import Namespace
 from tidepool.broker.vault.questions import AskVerdicts
 from tidepool.model import site_messages as site

@@ -3,7 +3,7 @@
 import pytest
 
 from tests.broker_core.harness import Pool
-from tidepool.broker.core.uplinks import CATCH_UP_LEASE_SECONDS, CLAIM_SECONDS, Way
+from tidepool.broker.core.placement.uplinks import CATCH_UP_LEASE_SECONDS, CLAIM_SECONDS, Way
 from tidepool.model.fleet import CampusPlan
 from tidepool.model.site_messages import Load
 from tidepool.model.views import Member, Role

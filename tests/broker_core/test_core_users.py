@@ -6,10 +6,11 @@ from tests.broker_core.harness import Pool, build, commit, refused
 from tests.broker_core.test_core_trust import Witnessed
 from tidepool.broker.api.access import audited, revoke_token
 from tidepool.broker.backup.restore import _recovered
-from tidepool.broker.core import audit, outbox
-from tidepool.broker.core.accounts import MAX_TOKENS_PER_USER
-from tidepool.broker.core.merging import merge
-from tidepool.broker.core.tokens import hash_token, id_of
+from tidepool.broker.core import outbox
+from tidepool.broker.core.accounts import audit
+from tidepool.broker.core.accounts.tokens import hash_token, id_of
+from tidepool.broker.core.accounts.users import MAX_TOKENS_PER_USER
+from tidepool.broker.core.recovery.merging import merge
 from tidepool.broker.replication.lineage import give_way
 from tidepool.model import routes
 from tidepool.model.access import AuditQuery, NewUser

@@ -7,7 +7,8 @@ the records' own methods, and the imitated shells.
 from msgspec.structs import replace
 
 from drills.chaos import disk, network, servers, shell, worker
-from tidepool.broker.core import Batch, BrokerCore, transitions
+from tidepool.broker.core import Batch, BrokerCore
+from tidepool.broker.core.jobs import transitions
 from tidepool.broker.vault.questions import WriteForJob
 from tidepool.host.core import HostCore, effects, events
 from tidepool.model.host_messages import Due, Holding, News

@@ -282,7 +282,7 @@ def test_a_host_that_has_long_suited_a_job_is_no_excuse_for_blaming_it_on_one_la
 def test_a_fault_in_the_sum_of_the_disk_that_a_job_needs_is_caught(monkeypatch):
     monkeypatch.setattr("tidepool.model.fleet.fixed_disk", lambda spec: 2**40)
     # Or the copies would make way, and the job would start in time despite the fault.
-    monkeypatch.setattr("tidepool.site.reconcile.earmarks.Earmarks._to_clear", lambda *_: [])
+    monkeypatch.setattr("tidepool.site.reconcile.reservations.Reservations._to_clear", lambda *_: [])
     pool = Pool()
     users = Users(pool, pool.random)
     for _ in range(4):  # the last finds a copy on every host

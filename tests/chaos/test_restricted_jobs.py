@@ -8,7 +8,9 @@ from drills.chaos.lineage import CAMPUSES
 from drills.chaos.trial import run_seed
 from drills.chaos.verdict import Broken
 from tests.chaos.scripted import Pool
-from tidepool.broker.core import admission, changes, dispatch, storage
+from tidepool.broker.core.accounts import storage
+from tidepool.broker.core.jobs import admission, changes
+from tidepool.broker.core.placement import dispatch
 from tidepool.site import job as site_job
 from tidepool.site.services import reach
 

@@ -7,7 +7,7 @@ from drills.chaos.users import Users
 from drills.chaos.verdict import Broken
 from tests.chaos.scripted import LONG, Pool
 from tests.site.test_site_replicas import NORTH, SOUTH, cancel, start_on_north, switch_off
-from tidepool.broker.core.dispatch import Dispatcher
+from tidepool.broker.core.placement.dispatch import Dispatcher
 
 
 def free_far_slots_while_restores_wait():

@@ -4,8 +4,8 @@ import pytest
 
 from drills.chaos.lineage import PROMISE
 from drills.chaos.trial import run_seed
-from tidepool.broker.core.dependencies import Dependencies
-from tidepool.broker.core.parents import Parent
+from tidepool.broker.core.jobs.dependencies import Dependencies
+from tidepool.broker.core.jobs.parents import Parent
 
 
 @pytest.mark.parametrize("seed", [0, 1, 7, 11, 49])

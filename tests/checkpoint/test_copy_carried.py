@@ -22,9 +22,9 @@ from tests.checkpoint.copy_helpers import (
 )
 from tidepool.checkpoint.capture.held import Limits
 from tidepool.checkpoint.capture.tracker import UNLIMITED, Tracker
-from tidepool.checkpoint.carried import Extract
 from tidepool.checkpoint.errors import BadCopy
 from tidepool.checkpoint.restore.bundled import BundledFiles, unless_carried
+from tidepool.checkpoint.virtual_files import Extract
 from tidepool.files.items import inside
 from tidepool.files.pack import pack_whole
 from tidepool.files.unpack import unpack

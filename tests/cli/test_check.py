@@ -4,7 +4,7 @@ import os
 
 import pytest
 
-from tidepool.host import memory_folders
+from tidepool.drivers.sandbox import memory_folders
 
 OFFER = "printf x >&$TIDEPOOL_FD; read _ <&$TIDEPOOL_FD"
 LOAD = "n=$(cat n 2>/dev/null || echo 0)"

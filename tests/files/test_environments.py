@@ -7,10 +7,10 @@ from pathlib import Path
 import pytest
 
 from tidepool.client import TidepoolError
+from tidepool.drivers.sandbox.software_links import lay_links, link_options
 from tidepool.files.environments import packed_software, unreachable_paths
 from tidepool.files.tree import READ_BYTES
 from tidepool.files.unpack import unpack
-from tidepool.host.runtime.software_links import lay_links, link_options
 from tidepool.model.limits import check_spec
 from tidepool.model.software_links import SoftwareLink
 from tidepool.model.spec import Bundle, JobSpec

@@ -10,13 +10,13 @@ from tests.host.test_host_agent import QUEUED, SPEC, pool, saved_on  # noqa: F40
 from tidepool.checkpoint import transfer
 from tidepool.checkpoint.capture.tracker import Capture, Tracker
 from tidepool.checkpoint.store import CopyStore
+from tidepool.drivers.exit.runtime import ProcessRuntime
+from tidepool.drivers.vm.sandbox import _read_ending
 from tidepool.host.core import HostCore
 from tidepool.host.core.instance import Instance
 from tidepool.host.instance.cost import CostMeter
 from tidepool.host.mishaps import CoreFailed
-from tidepool.host.runtime.process import ProcessRuntime
-from tidepool.host.runtime.vm.sandbox import _read_ending
-from tidepool.host.vault import VaultClient
+from tidepool.host.servers.vault import VaultClient
 from tidepool.model.errors import UNEXPECTED
 from tidepool.model.host_messages import Holding, Phase, Prepare, Transfer, TransferFailed, Vitals
 from tidepool.model.job import Cause, Head, ResultsReceipt, SegmentReceipt

@@ -5,8 +5,8 @@ import aiohttp
 import pytest
 
 from tidepool.broker.tasks import first_of, until
-from tidepool.host import vault_line
 from tidepool.host.lending.throttle import Throttle
+from tidepool.host.servers import vault_line
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.net import ping
 

@@ -8,8 +8,8 @@ import pytest
 
 from tests.checkpoint.copy_helpers import JOB, flip, new_store, noise, save, write_at
 from tidepool.checkpoint import extra
-from tidepool.host import exports
 from tidepool.host.mishaps import Mishaps
+from tidepool.host.servers import exports
 from tidepool.host.store_adapter import StoreAdapter
 
 FAULTS = {

@@ -13,15 +13,16 @@ from msgspec.structs import replace
 
 from tidepool.checkpoint.capture.tracker import Capture
 from tidepool.config.node_file import HostSettings, NodeFile
+from tidepool.drivers.exit.runtime import ProcessRuntime
 from tidepool.files.bundle import read_manifest
 from tidepool.files.results import pack_results
-from tidepool.host import old_peers, server
-from tidepool.host.inputs import Inputs
+from tidepool.host import server
+from tidepool.host.inputs.cache import Inputs
 from tidepool.host.lending import owner
-from tidepool.host.memory import Known
-from tidepool.host.runtime.process import ProcessRuntime
-from tidepool.host.vault import VaultClient
-from tidepool.host.vault_line import VaultLine
+from tidepool.host.peers import old_peers
+from tidepool.host.servers.memory import Known
+from tidepool.host.servers.vault import VaultClient
+from tidepool.host.servers.vault_line import VaultLine
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.fleet import Peer
 from tidepool.model.host_messages import (
@@ -358,7 +359,7 @@ async def test_inputs_come_from_a_nearby_host_that_was_told_to_share_them(pool, 
     assert sum(size for at, size in paced if at == rate) >= len(packed.blob(packed.bundle.digest))
 
     from_vault.clear()
-    monkeypatch.setattr("tidepool.host.inputs.UNGRANTED_RATE", 1)
+    monkeypatch.setattr("tidepool.host.inputs.cache.UNGRANTED_RATE", 1)
     rationed.channel.send(Prepare("7", QUEUED, spec, (first.peer,), from_vault=False))
     assert ((await rationed.reaches(Phase.ENDED)).ending.outcome.cause, from_vault) == (Cause.BAD_COPY, [])
 

@@ -8,9 +8,9 @@ from aiohttp import web
 
 from tests.host.test_host_agent import Pool
 from tidepool.broker.tasks import until
-from tidepool.host import line, pulse
-from tidepool.host.link import ControllerLink
-from tidepool.host.memory import Memory
+from tidepool.host.servers import line, pulse
+from tidepool.host.servers.link import ControllerLink
+from tidepool.host.servers.memory import Memory
 from tidepool.model.fleet import Offer, Room
 from tidepool.model.host_messages import Ask, Beat, FromHost, Hello, Summons, TurnAway, Vitals, Welcome
 from tidepool.model.spec import Resources
@@ -123,8 +123,8 @@ async def test_a_summons_moves_the_host_on_the_idle_connection_and_ends_the_old_
 
 
 async def test_a_summoned_host_dials_no_other_controller_while_it_awaits_its_welcome(served, monkeypatch):
-    monkeypatch.setattr("tidepool.host.link.LEAST_SUMMONS_SECONDS", 60)
-    monkeypatch.setattr("tidepool.host.link.SUMMONS_SECONDS", 60)
+    monkeypatch.setattr("tidepool.host.servers.link.LEAST_SUMMONS_SECONDS", 60)
+    monkeypatch.setattr("tidepool.host.servers.link.SUMMONS_SECONDS", 60)
     link, _, channel, home, deputy = served
     channel.send(Welcome(1, (home.address, deputy.address), (), deputy=deputy.address))
     idle = await deputy.idle_calls.get()

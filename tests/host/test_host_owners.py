@@ -124,7 +124,7 @@ def test_commands_that_a_job_never_collects_are_not_the_owners(machine):
 
 
 def test_with_a_cgroup_all_that_ran_in_it_is_ours(tmp_path, monkeypatch):
-    monkeypatch.setattr("tidepool.host.runtime.cgroups.claimed", lambda: tmp_path / "service/jobs")
+    monkeypatch.setattr("tidepool.drivers.sandbox.cgroups.claimed", lambda: tmp_path / "service/jobs")
     machine = Machine(tmp_path)
     machine.write("service/cpu.stat", "usage_usec 0\nuser_usec 0\n")
     machine.senses.other_cores()
@@ -276,7 +276,7 @@ while sys.stdin.readline():
 @pytest.mark.parametrize("is_refused", [False, pytest.param(True, marks=NO_CLOCK)])
 def test_children_that_no_look_has_seen_are_missed_too(monkeypatch, is_refused):
     if is_refused:
-        monkeypatch.setattr("tidepool.host.runtime.perf_events._PERF_EVENT_OPEN", -1)
+        monkeypatch.setattr("tidepool.drivers.sandbox.guards.perf_events._PERF_EVENT_OPEN", -1)
     read = process_tree.read
     monkeypatch.setattr(process_tree, "read", lambda path: "" if path == "/proc/stat" else read(path))
     counts, found = writes.LostCounts(), []

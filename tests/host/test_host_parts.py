@@ -8,17 +8,17 @@ import pytest
 from aiohttp import web
 from aiohttp.test_utils import TestServer
 
-from tidepool.host import old_peers as pipe
+from tidepool.drivers.sandbox.spool_file import SpoolFile
 from tidepool.host.instance.output import Spool
 from tidepool.host.lending import owner
-from tidepool.host.memory import Known, Memory
-from tidepool.host.runtime.spool_file import SpoolFile
-from tidepool.host.tasks import in_thread
+from tidepool.host.peers import old_peers as pipe
+from tidepool.host.servers.memory import Known, Memory
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.host_messages import MAX_TAIL_BYTES, Welcome
 from tidepool.model.job import Head, Output, SegmentReceipt, Stamp, Stream
 from tidepool.net.pacer import Pacer
 from tidepool.node.checked_file import write_checked
+from tidepool.tasks import in_thread
 
 
 class FlakyVault:
@@ -43,7 +43,7 @@ def append(spool, content):
 
 
 async def test_output_goes_up_once_and_receipts_start_at_the_committed_head(tmp_path, monkeypatch):
-    monkeypatch.setattr("tidepool.host.retry.RETRY_SECONDS", 0)
+    monkeypatch.setattr("tidepool.host.servers.retry.RETRY_SECONDS", 0)
     start, vault = Output(Head(100, "earlier")), FlakyVault([Code.UNAVAILABLE] * 3)
     spool = Spool("7", tmp_path, start, vault)
     first, _ = await spool.upload(1, append(spool, b"one"), start)

@@ -13,8 +13,8 @@ from tidepool.checkpoint.capture import outlook
 from tidepool.checkpoint.capture.blocks import Readers
 from tidepool.checkpoint.exchange import Receiver
 from tidepool.checkpoint.store import CopyStore
+from tidepool.drivers.exit.sandbox import ProcessSandbox
 from tidepool.host.lending import owner
-from tidepool.host.runtime.sandbox import ProcessSandbox
 from tidepool.model.host_messages import Due, Holding, News, Persist, Transfer, TransferFailed, TransferFault
 from tidepool.model.job import Saved, Stamp
 from tidepool.model.spec import GIB, JobSpec

@@ -8,8 +8,8 @@ from msgspec.structs import replace
 from tests.host.test_host_agent import QUEUED, SPEC
 from tidepool.files.blobs import PART_BYTES, BlobFolder
 from tidepool.files.results import pack_results
-from tidepool.host.inputs import Inputs
-from tidepool.host.vault import VaultClient
+from tidepool.host.inputs.cache import Inputs
+from tidepool.host.servers.vault import VaultClient
 from tidepool.model.host_messages import Prepare
 
 

@@ -6,8 +6,8 @@ from collections import Counter
 import pytest
 
 from tests.host.test_host_owners import Machine
+from tidepool.drivers.sandbox.guards import usage
 from tidepool.host.lending import senses
-from tidepool.host.runtime import usage
 
 
 class Kernel:

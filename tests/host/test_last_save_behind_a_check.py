@@ -7,8 +7,8 @@ import pytest
 from msgspec.structs import replace
 
 from tests.host.test_snapshot_core import FIRST, SPEC, Script
-from tidepool.host import last_saves
 from tidepool.host.core import events
+from tidepool.host.instance import last_saves
 from tidepool.model.spec import Bundle
 
 

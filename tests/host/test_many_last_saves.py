@@ -2,7 +2,7 @@
 
 import pytest
 
-from tidepool.host import last_saves
+from tidepool.host.instance import last_saves
 
 
 @pytest.mark.parametrize(

@@ -10,10 +10,10 @@ from tidepool.checkpoint.capture import outlook
 from tidepool.checkpoint.capture.held import Limits
 from tidepool.checkpoint.capture.tracker import Tracker
 from tidepool.checkpoint.exchange import keep
+from tidepool.drivers.interface import Use
+from tidepool.drivers.sandbox.guards import host_memory
 from tidepool.host import memory_budget
 from tidepool.host.mishaps import Mishaps
-from tidepool.host.runtime import host_memory
-from tidepool.host.runtime.interface import Use
 from tidepool.host.store_adapter import StoreAdapter
 from tidepool.model.spec import Resources
 

@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from tests.host.test_host_agent import QUEUED, pool  # noqa: F401
 from tidepool.checkpoint.store import CopyStore
-from tidepool.host.memory import Known, recall
+from tidepool.host.servers.memory import Known, recall
 from tidepool.model.host_messages import Due, Holding, News, Transfer
 from tidepool.model.job import Saved, Stamp
 from tidepool.model.spec import JobSpec

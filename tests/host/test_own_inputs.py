@@ -5,7 +5,7 @@ from unittest.mock import AsyncMock, Mock
 
 import pytest
 
-from tidepool.host.own_inputs import OwnInputs, UnusableInputs
+from tidepool.host.inputs.own_inputs import OwnInputs, UnusableInputs
 
 
 async def test_too_many_are_refused_before_all_are_listed(monkeypatch):

@@ -18,9 +18,10 @@ from tests.net.test_net_channel import Pool
 from tidepool.checkpoint import exchange, transfer
 from tidepool.checkpoint.errors import BadCopy
 from tidepool.checkpoint.wire.bulk import read_frames
-from tidepool.host import meetings, old_peers, peers, stream
 from tidepool.host.lending.throttle import Throttle
 from tidepool.host.mishaps import Mishaps
+from tidepool.host.peers import copies as peers
+from tidepool.host.peers import meetings, old_peers, stream
 from tidepool.host.store_adapter import StoreAdapter
 from tidepool.model.fleet import Peer
 from tidepool.model.host_messages import Rendezvous, Transfer, TransferFault

@@ -2,7 +2,7 @@
 
 from pathlib import Path
 
-from tidepool.host.runtime import signal_watch
+from tidepool.drivers.sandbox.guards import signal_watch
 from tidepool.host.safeguards import why_unsafe
 
 
@@ -19,5 +19,5 @@ def test_so_is_one_on_a_file_system_whose_refusals_cannot_be_seen(monkeypatch):
 
 def test_a_folder_on_a_tmpfs_is_unsafe_where_its_pages_cannot_be_counted(monkeypatch):
     monkeypatch.setattr(signal_watch, "is_available", lambda: True)
-    monkeypatch.setattr("tidepool.host.runtime.brief_fills.counts_pages", lambda: False)
+    monkeypatch.setattr("tidepool.drivers.sandbox.guards.brief_fills.counts_pages", lambda: False)
     assert "is on tmpfs" in why_unsafe(Path("/dev/shm"))

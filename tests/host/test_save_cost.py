@@ -7,11 +7,11 @@ import time
 
 import pytest
 
+from tidepool.drivers.exit.runtime import ProcessRuntime
+from tidepool.drivers.interface import Launch, SafePoint, Use
+from tidepool.drivers.sandbox.guards import usage
+from tidepool.drivers.sandbox.looks import LookFolder
 from tidepool.host.instance.cost import CostMeter
-from tidepool.host.runtime import usage
-from tidepool.host.runtime.interface import Launch, SafePoint, Use
-from tidepool.host.runtime.looks import LookFolder
-from tidepool.host.runtime.process import ProcessRuntime
 from tidepool.model.spec import JobSpec
 
 OFFER = "printf x >&$TIDEPOOL_FD; read _ <&$TIDEPOOL_FD"

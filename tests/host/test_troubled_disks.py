@@ -15,7 +15,9 @@ from tests.files.test_bundles import contents_of, write
 from tests.host.test_host_agent import pool, saved_on  # noqa: F401
 from tidepool.checkpoint.disk import job_store
 from tidepool.checkpoint.tables import spill
-from tidepool.host import agent, memory_folders, server, store_adapter, unpacked
+from tidepool.drivers.sandbox import memory_folders
+from tidepool.host import agent, server, store_adapter
+from tidepool.host.inputs import unpacked
 from tidepool.host.lending.leaving import leave
 from tidepool.model.host_messages import Holding, News, Transfer
 from tidepool.model.job import Stamp

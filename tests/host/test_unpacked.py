@@ -9,10 +9,10 @@ import pytest
 
 from tidepool.checkpoint.file_systems import promises_direct_reads
 from tidepool.files.pack import pack_inputs, pack_whole
-from tidepool.host import unpacked
-from tidepool.host.direct_reads import others_reads
-from tidepool.host.known_files import LEAST_BYTES
-from tidepool.host.unpacked import Unpacked
+from tidepool.host.inputs import unpacked
+from tidepool.host.inputs.direct_reads import others_reads
+from tidepool.host.inputs.known_files import LEAST_BYTES
+from tidepool.host.inputs.unpacked import Unpacked
 
 
 def test_a_large_file_with_two_names_passes_every_check_until_it_rots(tmp_path, monkeypatch):

@@ -13,7 +13,7 @@ from tests.host.test_host_agent import pool  # noqa: F401
 from tidepool import durable
 from tidepool.broker.signer import Signer
 from tidepool.checkpoint.store import CopyStore
-from tidepool.host.memory import Known, Memory
+from tidepool.host.servers.memory import Known, Memory
 from tidepool.model.errors import TidepoolError
 from tidepool.model.formats import Format
 from tidepool.model.job import Stamp

@@ -7,10 +7,10 @@ import pytest
 from msgspec.structs import replace
 
 from tests.host.test_host_agent import QUEUED, SPEC, pool  # noqa: F401
-from tidepool.host import link
 from tidepool.host.instance import uploads
 from tidepool.host.instance.worker import Worker
-from tidepool.host.vault_line import VaultLine
+from tidepool.host.servers import link
+from tidepool.host.servers.vault_line import VaultLine
 from tidepool.model.host_messages import ANY_RATE, Due, Holding, SetResultRate, TurnAway
 
 pytestmark = pytest.mark.timeout(60)

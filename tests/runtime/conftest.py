@@ -2,8 +2,8 @@ import os
 
 import pytest
 
-from tidepool.host.runtime.interface import Launch, SafePoint
-from tidepool.host.runtime.process import ProcessRuntime
+from tidepool.drivers.exit.runtime import ProcessRuntime
+from tidepool.drivers.interface import Launch, SafePoint
 from tidepool.model.spec import JobSpec
 
 

@@ -8,9 +8,9 @@ import threading
 import time
 from pathlib import Path
 
-from tidepool.host.runtime.init import seccomp
-from tidepool.host.runtime.init.allocations import Allocations
-from tidepool.host.runtime.init.exits import Exits
+from tidepool.drivers.sandbox.init import seccomp
+from tidepool.drivers.sandbox.init.allocations import Allocations
+from tidepool.drivers.sandbox.init.exits import Exits
 
 # Every program has the same handlers. Given a byte, it makes the call that is named.
 PROGRAM = """import os, signal, sys

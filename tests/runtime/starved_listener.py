@@ -4,7 +4,7 @@ import asyncio
 from pathlib import Path
 
 from tidepool import process_tree
-from tidepool.host.runtime.freezer.hold import Hold
+from tidepool.drivers.sandbox.freezer.hold import Hold
 
 RECEIVE = "0xc0502100"
 

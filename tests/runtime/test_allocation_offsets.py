@@ -5,7 +5,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from tidepool.host.runtime.init.allocations import LARGE_BYTES, Allocations
+from tidepool.drivers.sandbox.init.allocations import LARGE_BYTES, Allocations
 
 
 @pytest.mark.parametrize(("offset", "reports"), [(0, []), (4 * LARGE_BYTES, ["no_room"])])

@@ -8,11 +8,11 @@ from unittest.mock import Mock
 
 import pytest
 
+from tidepool.drivers.sandbox.channels import Channels
+from tidepool.drivers.sandbox.run import Run
+from tidepool.host.inputs.shared_inputs import SharedInputs
 from tidepool.host.memory_budget import MemoryBudget
 from tidepool.host.mishaps import Mishaps
-from tidepool.host.runtime.channels import Channels
-from tidepool.host.runtime.run import Run
-from tidepool.host.shared_inputs import SharedInputs
 from tidepool.model.job import Cause
 
 
@@ -38,7 +38,9 @@ async def test_so_it_does_if_it_is_no_longer_made_to_give_way(start, monkeypatch
 
 
 def test_process_1_ends_with_the_thread_that_answers_calls():
-    source = "from tidepool.host.runtime.init import seccomp as s; s.install = lambda _: 0; s._serve = None"
+    source = (
+        "from tidepool.drivers.sandbox.init import seccomp as s; s.install = lambda _: 0; s._serve = None"
+    )
     source += '; s.listen([], type("Doubter", (), {})); s.time.sleep(30)'
     done = subprocess.run([sys.executable, "-c", source], capture_output=True)
     assert (done.returncode, done.stderr) == (1, b"")

@@ -8,10 +8,10 @@ from itertools import product
 
 import pytest
 
-from tidepool.host.runtime import signal_watch
-from tidepool.host.runtime.host_disk import HostDisk
-from tidepool.host.runtime.interface import Launch
-from tidepool.host.runtime.process import ProcessRuntime
+from tidepool.drivers.exit.runtime import ProcessRuntime
+from tidepool.drivers.interface import Launch
+from tidepool.drivers.sandbox.guards import signal_watch
+from tidepool.drivers.sandbox.guards.host_disk import HostDisk
 from tidepool.model.spec import JobSpec
 
 

@@ -5,7 +5,7 @@ import os
 import pytest
 
 from tidepool import process_tree
-from tidepool.host.runtime import cgroups
+from tidepool.drivers.sandbox import cgroups
 from tidepool.model.job import Cause
 
 MIB = 1 << 20

@@ -3,7 +3,7 @@
 import subprocess
 import sys
 
-from tidepool.host.runtime.vm import guest_files
+from tidepool.drivers.vm import guest_files
 
 
 def test_the_modules_of_a_guest_import_only_each_other(tmp_path):
@@ -11,5 +11,5 @@ def test_the_modules_of_a_guest_import_only_each_other(tmp_path):
     for name, content in guest_files.contents().items():
         (tmp_path / name).parent.mkdir(parents=True, exist_ok=True)
         (tmp_path / name).write_bytes(content)
-    script = "import sys; sys.path.append('own'); import tidepool.host.runtime.vm.guest_job"
+    script = "import sys; sys.path.append('own'); import tidepool.drivers.vm.guest_job"
     subprocess.run([sys.executable, "-I", "-S", "-c", script], cwd=tmp_path, check=True)

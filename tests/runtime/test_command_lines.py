@@ -9,8 +9,8 @@ from pathlib import Path
 
 import pytest
 
-from tidepool.host.runtime.interface import Launch, SafePoint
-from tidepool.host.runtime.process import ProcessRuntime
+from tidepool.drivers.exit.runtime import ProcessRuntime
+from tidepool.drivers.interface import Launch, SafePoint
 from tidepool.local import doctor
 from tidepool.model.spec import JobSpec
 
@@ -19,7 +19,7 @@ WAIT = 'printf x >&"$TIDEPOOL_FD"; read -r _ <&"$TIDEPOOL_FD"'
 UNDER_HIDEPID = """
 import asyncio, concurrent.futures.thread, ctypes, os, pathlib, shutil, subprocess, sys
 from tests.runtime.test_command_lines import at_safe_point, doctor
-from tidepool.host.runtime import own_files
+from tidepool.drivers.sandbox import own_files
 
 async def main():
     sandbox = await at_safe_point(pathlib.Path("/mnt"), "private")

@@ -7,8 +7,8 @@ import struct
 
 import pytest
 
-from tidepool.host.runtime.freezer.calls import MSG_WAITALL, Call
-from tidepool.host.runtime.freezer.transfers import Cut, Unmendable
+from tidepool.drivers.sandbox.freezer.calls import MSG_WAITALL, Call
+from tidepool.drivers.sandbox.freezer.transfers import Cut, Unmendable
 
 
 @pytest.mark.parametrize(

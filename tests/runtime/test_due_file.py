@@ -6,7 +6,7 @@ import subprocess
 
 import pytest
 
-from tidepool.host.runtime.interface import SafePoint
+from tidepool.drivers.interface import SafePoint
 from tidepool.model.job import Cause, Outcome
 
 SUCCESS = Outcome(Cause.EXITED, 0)

@@ -7,8 +7,8 @@ from pathlib import Path
 import pytest
 
 from tidepool import process_tree
-from tidepool.host.runtime.freezer.waking import wake
-from tidepool.host.runtime.watch import Watch
+from tidepool.drivers.sandbox.freezer.waking import wake
+from tidepool.drivers.sandbox.guards.watch import Watch
 from tidepool.model.job import Cause
 
 WRITER = "import os; print('ready', flush=True); os.write(os.pipe()[1], bytes(10**6))"

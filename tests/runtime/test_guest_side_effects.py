@@ -5,7 +5,7 @@ from pathlib import Path
 
 import pytest
 
-from tidepool.host.runtime import bubblewrap
+from tidepool.drivers.sandbox import bubblewrap
 from tidepool.model.job import Cause, Outcome
 
 SUCCESS = Outcome(Cause.EXITED, 0)

@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 
 from tests.runtime.starved_listener import end_beside_a_starved_listener
-from tidepool.host.runtime.interface import Declined, SafePoint
+from tidepool.drivers.interface import Declined, SafePoint
 from tidepool.model.job import Cause, Outcome
 
 SUCCESS = Outcome(Cause.EXITED, 0)

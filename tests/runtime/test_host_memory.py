@@ -4,10 +4,10 @@ import subprocess
 
 import pytest
 
-from tidepool.host.runtime import host_memory
-from tidepool.host.runtime.host_memory import OUT_OF_MEMORY, Killer
-from tidepool.host.runtime.interface import Launch
-from tidepool.host.runtime.watch import Watch
+from tidepool.drivers.interface import Launch
+from tidepool.drivers.sandbox.guards import host_memory
+from tidepool.drivers.sandbox.guards.host_memory import OUT_OF_MEMORY, Killer
+from tidepool.drivers.sandbox.guards.watch import Watch
 from tidepool.model.job import Cause, Outcome
 from tidepool.model.spec import JobSpec
 

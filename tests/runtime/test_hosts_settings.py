@@ -6,7 +6,7 @@ import shutil
 
 import pytest
 
-from tidepool.host.runtime.process import ProcessRuntime
+from tidepool.drivers.exit.runtime import ProcessRuntime
 from tidepool.model.errors import TidepoolError
 from tidepool.model.job import Cause, Outcome
 

@@ -7,7 +7,7 @@ import subprocess
 
 import pytest
 
-from tidepool.host.runtime.freezer import Freezer
+from tidepool.drivers.sandbox.freezer import Freezer
 
 DATA = hashlib.shake_128().digest(1_000_000)
 OPENING = f"""
@@ -55,7 +55,7 @@ TRANSFERS = {
 @pytest.fixture(autouse=True)
 def no_grace(monkeypatch):
     """These programs leave their helpers running."""
-    monkeypatch.setattr("tidepool.host.runtime.leftovers.GRACE_SECONDS", 1.0)
+    monkeypatch.setattr("tidepool.drivers.sandbox.leftovers.GRACE_SECONDS", 1.0)
 
 
 async def output_of(job):

@@ -3,7 +3,7 @@
 import asyncio
 import threading
 
-from tidepool.host.runtime.emptied_logs import Logs
+from tidepool.drivers.sandbox.emptied_logs import Logs
 
 
 async def test_it_ends_though_its_logs_were_being_noted(start, monkeypatch):

@@ -5,7 +5,7 @@ import time
 
 import pytest
 
-from tidepool.host.runtime import leftovers
+from tidepool.drivers.sandbox import leftovers
 from tidepool.model.job import Cause, Outcome
 
 REPORT = """

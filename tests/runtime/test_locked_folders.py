@@ -5,8 +5,8 @@ from types import SimpleNamespace
 
 import pytest
 
-from tidepool.host.runtime import usage
-from tidepool.host.runtime.interface import Gauge, Use
+from tidepool.drivers.interface import Gauge, Use
+from tidepool.drivers.sandbox.guards import usage
 from tidepool.model.job import Cause
 from tidepool.model.spec import Resources
 

@@ -6,7 +6,7 @@ from unittest.mock import Mock
 
 import pytest
 
-from tidepool.host.runtime import usage, watch
+from tidepool.drivers.sandbox.guards import usage, watch
 
 
 def times_of_looks(monkeypatch, cost_of_look):

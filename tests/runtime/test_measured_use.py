@@ -8,9 +8,10 @@ import tempfile
 
 import pytest
 
-from tidepool.host.memory_folders import MemoryFolder
-from tidepool.host.runtime import autogroups, usage
-from tidepool.host.runtime.interface import Launch
+from tidepool.drivers.interface import Launch
+from tidepool.drivers.sandbox import autogroups
+from tidepool.drivers.sandbox.guards import usage
+from tidepool.drivers.sandbox.memory_folders import MemoryFolder
 from tidepool.model.job import Cause, Outcome
 from tidepool.model.spec import JobSpec
 
@@ -115,8 +116,8 @@ async def test_a_new_session_of_a_job_gives_way_to_the_owner(start):
 ORDINARY_AGENT = """
 import asyncio, os, pathlib
 from tidepool.host.lending import writes
-from tidepool.host.runtime.interface import Launch
-from tidepool.host.runtime.process import ProcessRuntime
+from tidepool.drivers.interface import Launch
+from tidepool.drivers.exit.runtime import ProcessRuntime
 from tidepool.model.spec import JobSpec
 
 async def main():

@@ -4,7 +4,7 @@ import asyncio
 
 import pytest
 
-from tidepool.host.runtime.interface import Declined, SafePoint
+from tidepool.drivers.interface import Declined, SafePoint
 from tidepool.model.job import Cause, Outcome
 
 SUCCESS = Outcome(Cause.EXITED, 0)

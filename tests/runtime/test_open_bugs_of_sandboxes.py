@@ -9,8 +9,8 @@ from pathlib import Path
 import pytest
 
 from tidepool import process_tree
+from tidepool.drivers.sandbox import autogroups
 from tidepool.host.lending.writes import WriteMeter
-from tidepool.host.runtime import autogroups
 
 MIB = 2**20
 UNCOLLECTED_WRITER = """

@@ -3,8 +3,8 @@
 import fcntl
 import os
 
-from tidepool.host.runtime.channels import Channels
-from tidepool.host.runtime.spool_file import SpoolFile, last_mark
+from tidepool.drivers.sandbox.channels import Channels
+from tidepool.drivers.sandbox.spool_file import SpoolFile, last_mark
 
 
 def test_a_save_and_the_end_take_every_packet_that_waits_in_the_pipe(tmp_path):

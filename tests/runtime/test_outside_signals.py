@@ -11,7 +11,7 @@ from types import SimpleNamespace
 import pytest
 
 from tidepool import process_tree
-from tidepool.host.runtime.init import seccomp
+from tidepool.drivers.sandbox.init import seccomp
 from tidepool.model.job import Cause, Outcome
 
 SUCCESS = Outcome(Cause.EXITED, 0)

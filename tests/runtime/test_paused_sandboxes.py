@@ -9,8 +9,8 @@ import sys
 import pytest
 
 from tidepool import process_tree
-from tidepool.host.runtime import signal_watch
-from tidepool.host.runtime.freezer.waking import wake
+from tidepool.drivers.sandbox.freezer.waking import wake
+from tidepool.drivers.sandbox.guards import signal_watch
 from tidepool.model.job import Cause, Outcome
 
 PROGRAM = """
@@ -20,7 +20,9 @@ threading.Thread(target=call, daemon=True).start()
 time.sleep(0.2); print("ready", flush=True)
 while not os.path.exists("go"): time.sleep(0.01)
 """
-IMPORTS = "from tidepool.process_tree import stop_tree; from tidepool.host.runtime.freezer.waking import wake"
+IMPORTS = (
+    "from tidepool.process_tree import stop_tree; from tidepool.drivers.sandbox.freezer.waking import wake"
+)
 CUT = {
     "a long write": "os.write(os.pipe()[1], bytes(10**6))",
     "a wait for a signal": "signal.sigtimedwait([signal.SIGUSR1], 600)",

@@ -5,7 +5,7 @@ import subprocess
 
 import pytest
 
-from tidepool.host.runtime import host_disk, space
+from tidepool.drivers.sandbox.guards import host_disk, space
 from tidepool.model.job import Cause, Outcome
 
 MIB = 1 << 20

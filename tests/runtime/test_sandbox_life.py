@@ -10,12 +10,14 @@ from pathlib import Path
 import pytest
 
 from tidepool import guest, process_tree
-from tidepool.host.runtime import bubblewrap, host_memory, process, usage
-from tidepool.host.runtime.channels import Channels
-from tidepool.host.runtime.freezer import calls
-from tidepool.host.runtime.freezer.calls import IS_X86_64
-from tidepool.host.runtime.freezer.waking import wake
-from tidepool.host.runtime.interface import OutputPositions, SafePoint
+from tidepool.drivers.exit import runtime as process
+from tidepool.drivers.interface import OutputPositions, SafePoint
+from tidepool.drivers.sandbox import bubblewrap
+from tidepool.drivers.sandbox.channels import Channels
+from tidepool.drivers.sandbox.freezer import calls
+from tidepool.drivers.sandbox.freezer.calls import IS_X86_64
+from tidepool.drivers.sandbox.freezer.waking import wake
+from tidepool.drivers.sandbox.guards import host_memory, usage
 from tidepool.local.processes import Process
 from tidepool.model.errors import TidepoolError
 from tidepool.model.job import Cause, Outcome
@@ -145,7 +147,7 @@ async def test_and_if_it_comes_during_a_capture(start, monkeypatch):
     await job.reach_safe_point()
     freeze = job.sandbox._freeze_and_drain
     monkeypatch.setattr(job.sandbox, "_freeze_and_drain", freeze_and_shut_down)
-    monkeypatch.setattr("tidepool.host.runtime.sandbox.OWN_END_SECONDS", 30.0)
+    monkeypatch.setattr("tidepool.drivers.exit.sandbox.OWN_END_SECONDS", 30.0)
     assert not await job.sandbox.freeze()
     assert (await job.finish()).cause is Cause.LOST
 
@@ -362,8 +364,8 @@ async def test_a_job_runs_at_idle_priority(start):
 
 AGENT = """
 import asyncio, pathlib, sys
-from tidepool.host.runtime.interface import Launch
-from tidepool.host.runtime.process import ProcessRuntime
+from tidepool.drivers.interface import Launch
+from tidepool.drivers.exit.runtime import ProcessRuntime
 from tidepool.model.spec import JobSpec
 
 async def main():
@@ -470,5 +472,5 @@ async def test_nor_does_one_that_wakes_again_after_it_was_seen_asleep(start, mon
 async def test_scratch_that_cannot_be_cleared_does_not_spoil_an_end(start, monkeypatch):
     job = await start(": >/tmp/left")
     assert (await job.finish()).is_success
-    monkeypatch.setattr("tidepool.host.runtime.life.remove_tree", os.rmdir)
+    monkeypatch.setattr("tidepool.drivers.sandbox.life.remove_tree", os.rmdir)
     await job.sandbox.kill()

@@ -2,7 +2,7 @@
 
 import os
 
-from tidepool.host.runtime.interface import SafePoint
+from tidepool.drivers.interface import SafePoint
 from tidepool.model.job import Cause, Outcome
 
 PROGRAM = """

@@ -8,7 +8,7 @@ import tempfile
 
 import pytest
 
-from tidepool.host.runtime import signal_watch
+from tidepool.drivers.sandbox.guards import signal_watch
 from tidepool.model.views import Role
 from tidepool.node import service
 
@@ -27,8 +27,8 @@ from tidepool import __main__, process_tree
 from tidepool.node import folder, running
 
 async def run_job():
-    from tidepool.host.runtime.interface import Launch
-    from tidepool.host.runtime.process import ProcessRuntime
+    from tidepool.drivers.interface import Launch
+    from tidepool.drivers.exit.runtime import ProcessRuntime
     from tidepool.model.spec import JobSpec
     (work := Path("work").absolute()).mkdir()
     spec = JobSpec(("bash", "-c", script), checkpoint="files")

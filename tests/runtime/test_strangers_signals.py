@@ -7,7 +7,7 @@ from signal import Signals
 import pytest
 
 from tests.runtime.test_outside_signals import TAKERS, WORKER, end_by, is_taken_from_it, pids, python
-from tidepool.host.runtime import signal_watch
+from tidepool.drivers.sandbox.guards import signal_watch
 from tidepool.model.job import Cause, Outcome
 
 SUCCESS = Outcome(Cause.EXITED, 0)
@@ -119,6 +119,6 @@ async def test_without_that_witness_they_are_not_either(start, unprivileged):
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="201: only the kernel's witness sees it")
 async def test_an_agent_without_rights_sees_an_inner_process_killed_too(start, monkeypatch):
-    monkeypatch.setattr("tidepool.host.runtime.signal_watch.SignalWatch.begin", lambda *_: False)
+    monkeypatch.setattr("tidepool.drivers.sandbox.guards.signal_watch.SignalWatch.begin", lambda *_: False)
     job = await start(["sh", "-c", 'true | python3 -c "$0"; true', WORKER.replace("200", "1")])
     assert not (await end_by(job, to_the_youngest(9))).is_success

@@ -10,9 +10,9 @@ from contextlib import suppress
 import pytest
 
 from tests.runtime.test_unmendable_calls import look_too_early
-from tidepool.host.runtime.freezer import mending, ptrace
-from tidepool.host.runtime.freezer.hold import Hold
-from tidepool.host.runtime.interface import Declined, SafePoint
+from tidepool.drivers.interface import Declined, SafePoint
+from tidepool.drivers.sandbox.freezer import mending, ptrace
+from tidepool.drivers.sandbox.freezer.hold import Hold
 
 pytestmark = pytest.mark.skipif(os.uname().machine != "x86_64", reason="elsewhere no call is mended")
 

@@ -9,9 +9,9 @@ from types import SimpleNamespace
 
 import pytest
 
-from tidepool.host.runtime import freezer
-from tidepool.host.runtime.freezer import calls, cuts, mending, ptrace
-from tidepool.host.runtime.interface import Declined, SafePoint
+from tidepool.drivers.interface import Declined, SafePoint
+from tidepool.drivers.sandbox import freezer
+from tidepool.drivers.sandbox.freezer import calls, cuts, mending, ptrace
 from tidepool.model.job import Cause, Outcome
 
 # One thread offers three times, while another sends to a reader that takes a page every PAUSE microseconds.

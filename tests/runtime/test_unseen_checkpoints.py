@@ -11,8 +11,8 @@ import pytest
 
 from tests.runtime.test_interrupted_calls import no_grace  # noqa: F401
 from tidepool import process_tree
-from tidepool.host.runtime.freezer import Freezer, calls
-from tidepool.host.runtime.freezer.hold import Hold
+from tidepool.drivers.sandbox.freezer import Freezer, calls
+from tidepool.drivers.sandbox.freezer.hold import Hold
 from tidepool.model.job import Cause, Outcome
 
 DATA = hashlib.shake_128().digest(1_000_000)
@@ -182,7 +182,7 @@ steps = [(0x20, 0, 0, 0), (0x15, 0, 1, 101), (6, 0, 0, 0x50001), (6, 0, 0, 0x7FF
 code = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *step) for step in steps))
 libc = ctypes.CDLL(None)
 assert libc.prctl(38, 1, 0, 0, 0) == libc.prctl(22, 2, struct.pack("HP", 4, ctypes.addressof(code))) == 0
-os.execv(sys.executable, [sys.executable, "-m", "tidepool.host.runtime"])
+os.execv(sys.executable, [sys.executable, "-m", "tidepool.drivers"])
 """
 
 

@@ -4,8 +4,8 @@ from contextlib import suppress
 
 import pytest
 
-from tidepool.host.runtime import sandbox
-from tidepool.host.runtime.interface import Declined
+from tidepool.drivers.exit import sandbox
+from tidepool.drivers.interface import Declined
 
 OFFER = "cat $TIDEPOOL_SAFE_POINT"
 UNTIL_DUE = "until [ -e $TIDEPOOL_DUE ]; do sleep 0.01; done"

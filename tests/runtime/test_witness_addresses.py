@@ -6,7 +6,7 @@ from functools import cache
 
 import pytest
 
-from tidepool.host.runtime import bpf, signal_watch
+from tidepool.drivers.sandbox.guards import bpf, signal_watch
 from tidepool.model.job import Cause, Outcome
 
 STRANGERS = "while :; do sleep 5 & kill -KILL $!; wait; done"

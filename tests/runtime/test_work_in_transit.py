@@ -6,8 +6,8 @@ import shutil
 import pytest
 
 from tests.runtime.test_unsound_safe_points import OFFER, still_open
-from tidepool.host.runtime import sandbox
-from tidepool.host.runtime.interface import Declined
+from tidepool.drivers.exit import sandbox
+from tidepool.drivers.interface import Declined
 
 PRELUDE = "import ctypes, multiprocessing, os, socket, sys, threading, time\nfrom tidepool import guest\n"
 

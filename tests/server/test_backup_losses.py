@@ -24,8 +24,8 @@ from tidepool.broker.backup.files import Reader
 from tidepool.broker.backup.folder import BackupFolder
 from tidepool.broker.backup.restore import restore_backup, verify_backup
 from tidepool.broker.backup.take import take_backup
-from tidepool.broker.core.labels import Label
-from tidepool.broker.core.schema import Snapshot, Table
+from tidepool.broker.core.recovery.labels import Label
+from tidepool.broker.core.schema import LedgerRows, Table
 from tidepool.broker.ledger.spare import sound_records
 from tidepool.broker.replication.storage import SQLITE
 from tidepool.broker.signer import Signer
@@ -339,7 +339,7 @@ def test_a_restore_from_a_copy_follows_the_restore_that_it_salvages(broker, tmp_
     assert not pool.save(job)
     save = pool.record(job).committed(pool.record(job).saved)
     asyncio.run(restore_backup(first, old))
-    floors = Snapshot(sound_records(old / "data" / SQLITE)).floors()
+    floors = LedgerRows(sound_records(old / "data" / SQLITE)).floors()
     if witness == "label":
         shutil.rmtree(old / "data/ledger")
         saved = replace(save.saved, checkpoint=replace(save.saved.checkpoint, epoch=floors.epoch + 1))
@@ -348,7 +348,7 @@ def test_a_restore_from_a_copy_follows_the_restore_that_it_salvages(broker, tmp_
         upload = Namespace.of_inputs("ada", label.bundle.digest, 7)
         Disk(old / "data/vault").put(upload, *blobs.encode(msgspec.msgpack.encode(label)))
     asyncio.run(restore_backup(copy, new, [old]))
-    assert Snapshot(sound_records(new / "data" / SQLITE)).floors().epoch > floors.epoch
+    assert LedgerRows(sound_records(new / "data" / SQLITE)).floors().epoch > floors.epoch
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="only root can give a folder away")

@@ -10,7 +10,7 @@ import pytest
 
 from tidepool.broker.backup.take import _read_ledger
 from tidepool.broker.cold_files import VaultStore
-from tidepool.broker.core.schema import Snapshot
+from tidepool.broker.core.schema import LedgerRows
 from tidepool.broker.ledger import cold
 from tidepool.broker.ledger.interface import TermLost, read_all
 from tidepool.broker.peers import BrokerPeers, Roster
@@ -108,7 +108,7 @@ async def test_a_part_of_the_ledger_is_never_taken_for_all_of_it(small_files):
     world.random.random = lambda: 0.5
     await world.term.tend(world)
     with pytest.raises(TidepoolError, match="format is version 2"):  # as 0.3.0 says, too
-        Snapshot(world.records.items())
+        LedgerRows(world.records.items())
     world.read = lost
     with pytest.raises(cold.FileUnreadable):
         await world.lead()

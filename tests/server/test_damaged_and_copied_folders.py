@@ -22,7 +22,7 @@ from tidepool.broker.ledger.hedge import Unanswered
 from tidepool.broker.recovery import recover
 from tidepool.broker.replication.process import client_endpoint
 from tidepool.client import Client
-from tidepool.host.memory import Known
+from tidepool.host.servers.memory import Known
 from tidepool.local.plan import new_plan, regular_fleet
 from tidepool.model.errors import TidepoolError
 from tidepool.model.spec import JobSpec

@@ -7,8 +7,8 @@ import pytest
 
 from tidepool.broker import chores
 from tidepool.broker.core import BrokerCore
-from tidepool.broker.core.dispatch import Dispatcher
-from tidepool.broker.core.exports import Exports
+from tidepool.broker.core.jobs.exports import Exports
+from tidepool.broker.core.placement.dispatch import Dispatcher
 from tidepool.broker.leadership import Leadership
 from tidepool.broker.ledger.interface import TermLost
 from tidepool.broker.signer import Signer

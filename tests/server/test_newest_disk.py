@@ -12,9 +12,9 @@ from tests.server.conftest import accepted
 from tests.server.test_damaged_and_copied_folders import controllers, roll_back_whole_disks
 from tidepool.broker.backup.folder import BackupFolder
 from tidepool.broker.backup.restore import verify_backup
-from tidepool.broker.core.jobs import SUBMISSION_COUNTER
+from tidepool.broker.core.jobs.records import SUBMISSION_COUNTER
+from tidepool.broker.core.recovery.trust import past_lost_numbers
 from tidepool.broker.core.schema import Table
-from tidepool.broker.core.trust import past_lost_numbers
 from tidepool.broker.ledger.gateway import open_gateway
 from tidepool.broker.ledger.hedge import Unanswered
 from tidepool.broker.recovery import recover, start_without

@@ -18,8 +18,8 @@ from drills.simulator.sweep import scenario_of
 from drills.trace import Outage
 from tidepool.policy.save_plans import Plan, Planner
 from tidepool.policy.tuning import Tuning
-from tidepool.site.reconcile.earmarks import Earmarks
 from tidepool.site.reconcile.queue import WAITERS_A_SECOND
+from tidepool.site.reconcile.reservations import Reservations
 
 TWIN = replace(scenario_of("small-target", 24), churn=Churn(), faults=())
 
@@ -118,8 +118,8 @@ def test_many_waiting_jobs_are_not_each_offered_every_host_at_every_report(dealt
     scenario = two_classes(140, (Fault(300.0, Action.POWER_OFF, "anchor-2", 200.0),))
     pool = new_pool(scenario, 1, Tuning(class_loss_seconds=0.0), Costs())
     pool.run(350.0)
-    offers, keep = [], Earmarks.keep
-    monkeypatch.setattr(Earmarks, "keep", lambda *args: (offers.append(args), keep(*args)))
+    offers, keep = [], Reservations.keep
+    monkeypatch.setattr(Reservations, "keep", lambda *args: (offers.append(args), keep(*args)))
     pool.run(450.0)
     assert len(offers) <= 1.1 * 100 * WAITERS_A_SECOND
     pool.run(560.0)

@@ -101,7 +101,7 @@ def test_a_restore_may_start_on_a_host_that_is_being_cleared_for_a_new_job():
     )
     *_, host = (host for lab in state.fleet.home_labs for host in lab.free)
     host.cleared_for = "9"
-    north(pool)._reconciler.queue.earmarks.keep(restore, 0.0, 0.0)
+    north(pool)._reconciler.queue.reservations.keep(restore, 0.0, 0.0)
     assert restore.run.clearing[host] + state.tuning.stay_seconds < state.clock.now
 
 

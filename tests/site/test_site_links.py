@@ -7,7 +7,7 @@ from msgspec.structs import force_setattr, replace
 from drills.chaos.layout import MIB, grid
 from drills.chaos.program import Program
 from tests.chaos.scripted import LONG, Pool
-from tidepool.broker.core.uplinks import Way
+from tidepool.broker.core.placement.uplinks import Way
 from tidepool.host.core import events
 from tidepool.model.fleet import CampusPlan, LabPlan
 from tidepool.model.reasons import Reason

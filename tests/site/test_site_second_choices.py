@@ -128,6 +128,6 @@ def test_a_slot_that_is_kept_for_a_resumed_job_is_shown_to_other_campuses():
     origin = Origin(Bundle("0" * 64, 1), 1, platform=record.saved.platform)
     spec = replace(campus.state.jobs[job].spec, resume=origin)
     resumed = Job(replace(record, id="9", epoch=0, saved=None, runner=None), spec, 0.0)
-    campus._reconciler.queue.earmarks.keep(resumed, 0.0, 0.0)
-    [kept] = [host for host in campus.state.fleet.hosts.values() if host.earmarks]
+    campus._reconciler.queue.reservations.keep(resumed, 0.0, 0.0)
+    [kept] = [host for host in campus.state.fleet.hosts.values() if host.reservations]
     assert resumed.is_restore and kept.info.room.slots == 1

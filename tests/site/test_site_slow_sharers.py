@@ -7,7 +7,7 @@ from drills.chaos.agent import Agent
 from drills.chaos.layout import MIB, grid
 from tests.site.test_site_networks import pool_of
 from tests.site.test_site_waits import upload
-from tidepool.host import shared_inputs
+from tidepool.host.inputs import shared_inputs
 from tidepool.model.host_messages import Prepare
 
 

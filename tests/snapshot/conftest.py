@@ -11,11 +11,11 @@ import pytest
 from tidepool.checkpoint.capture.held import Limits
 from tidepool.checkpoint.capture.tracker import Tracker
 from tidepool.checkpoint.tree import remove_tree
+from tidepool.drivers.interface import Declined, Launch, SafePoint
+from tidepool.drivers.snapshot.proof import VirtualFileInMemory
+from tidepool.drivers.snapshot.rehearsal import rehearse
+from tidepool.drivers.snapshot.runtime import SnapshotRuntime
 from tidepool.host.instance.saving import capture_of
-from tidepool.host.runtime.interface import Declined, Launch, SafePoint
-from tidepool.host.runtime.snapshot.proof import CarriedInMemory
-from tidepool.host.runtime.snapshot.rehearsal import rehearse
-from tidepool.host.runtime.snapshot.runtime import SnapshotRuntime
 from tidepool.model.job import Cause, Outcome
 from tidepool.model.spec import JobSpec
 
@@ -68,7 +68,7 @@ class Job:
             if isinstance(await self.sandbox.next_event(), SafePoint) and (
                 frozen := await self.sandbox.freeze()
             ):
-                saved = replace(self._copy(self.launch), carried=CarriedInMemory(frozen.carried))
+                saved = replace(self._copy(self.launch), carried=VirtualFileInMemory(frozen.carried))
                 os.truncate(saved.stdout, frozen.stdout)
                 os.truncate(saved.stderr, frozen.stderr)
                 assert await self.sandbox.stayed_frozen()

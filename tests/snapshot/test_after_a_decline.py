@@ -2,9 +2,9 @@
 
 import pytest
 
-from tidepool.host.runtime.interface import Declined
-from tidepool.host.runtime.snapshot import layout
-from tidepool.host.runtime.snapshot.run import SnapshotRun
+from tidepool.drivers.interface import Declined
+from tidepool.drivers.snapshot import layout
+from tidepool.drivers.snapshot.run import SnapshotRun
 
 UNACCEPTED = """
 import socket

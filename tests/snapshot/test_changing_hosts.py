@@ -3,9 +3,9 @@
 import pytest
 
 from tests.runtime.test_cgroups import jobs, unit  # noqa: F401
+from tidepool.drivers.sandbox import cgroups
+from tidepool.drivers.snapshot.platform import this_platform
 from tidepool.engine import source
-from tidepool.host.runtime import cgroups
-from tidepool.host.runtime.snapshot.platform import this_platform
 from tidepool.model.errors import TidepoolError
 
 

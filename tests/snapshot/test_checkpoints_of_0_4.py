@@ -5,9 +5,9 @@ from dataclasses import replace
 
 import pytest
 
-from tidepool.host.runtime.old_logs import copies
-from tidepool.host.runtime.old_logs.copies import EARLIER, LIST
-from tidepool.host.runtime.snapshot.runtime import SnapshotRuntime
+from tidepool.drivers.snapshot.old_logs import copies
+from tidepool.drivers.snapshot.old_logs.copies import EARLIER, LIST
+from tidepool.drivers.snapshot.runtime import SnapshotRuntime
 from tidepool.model.job import Cause, Outcome
 
 SUCCESS = Outcome(Cause.EXITED, 0)

@@ -7,11 +7,11 @@ import time
 
 import pytest
 
-from tidepool.host.runtime.snapshot import layout
+from tidepool.drivers.snapshot import layout
 
 SHIFTED = ["unshare", "--user", "--map-root-user", "--time", "--fork", "--monotonic=3000", "--boottime=5000"]
 RESTORER = """
-from tidepool.host.runtime.snapshot.init import privileges
+from tidepool.drivers.snapshot.init import privileges
 privileges.set_clocks([10**13, 2 * 10**13])
 print(*(each // 10**12 for each in privileges.read_clocks()))
 """

@@ -8,9 +8,9 @@ from pathlib import Path
 import pytest
 
 from tests.containers.small import add_counter, make_root
-from tidepool.host.runtime.interface import Launch
-from tidepool.host.runtime.process import ProcessRuntime
-from tidepool.host.runtime.snapshot.runtime import SnapshotRuntime
+from tidepool.drivers.exit.runtime import ProcessRuntime
+from tidepool.drivers.interface import Launch
+from tidepool.drivers.snapshot.runtime import SnapshotRuntime
 from tidepool.model.job import Cause, Outcome
 from tidepool.model.software_links import SoftwareLink
 from tidepool.model.spec import Bundle, JobSpec

@@ -4,7 +4,7 @@ import os
 
 import pytest
 
-from tidepool.host.runtime import machine
+from tidepool.drivers.sandbox import machine
 
 
 @pytest.mark.skipif(not os.path.exists("/proc/self/io"), reason="this kernel counts no process's reads")

@@ -5,7 +5,7 @@ import struct
 
 import pytest
 
-from tidepool.host.runtime.interface import Declined
+from tidepool.drivers.interface import Declined
 
 
 def access_list(user):

@@ -9,8 +9,8 @@ from pathlib import Path
 import msgspec
 import pytest
 
-from tidepool.host.runtime import bubblewrap
-from tidepool.host.runtime.snapshot import host_files
+from tidepool.drivers.sandbox import bubblewrap
+from tidepool.drivers.snapshot import host_files
 from tidepool.model.job import Cause, Outcome
 
 USER = """

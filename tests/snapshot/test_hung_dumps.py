@@ -4,8 +4,8 @@ import os
 
 import pytest
 
-from tidepool.host.runtime.interface import Declined
-from tidepool.host.runtime.snapshot import plan, sandbox
+from tidepool.drivers.interface import Declined
+from tidepool.drivers.snapshot import plan, sandbox
 
 
 @pytest.mark.parametrize("file", ["files.img", "core-299.img", "fs-299.img", "pstree.img"])

@@ -11,7 +11,7 @@ from textwrap import dedent
 
 import pytest
 
-from tidepool.host.runtime.snapshot.layout import IDENTITIES, IMAGE
+from tidepool.drivers.snapshot.layout import IDENTITIES, IMAGE
 from tidepool.model.job import Cause, Outcome
 
 HERE = Path(__file__).parent

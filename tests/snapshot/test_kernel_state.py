@@ -3,7 +3,7 @@
 # ruff: noqa: E501
 import pytest
 
-from tidepool.host.runtime.interface import Declined
+from tidepool.drivers.interface import Declined
 from tidepool.model.job import Cause, Outcome
 
 IMPORTS = """

@@ -1,6 +1,6 @@
 import asyncio
 
-from tidepool.host.runtime.snapshot.calls import Calls
+from tidepool.drivers.snapshot.calls import Calls
 
 PROGRAM = """reader, writer = os.pipe()
 if not os.fork():

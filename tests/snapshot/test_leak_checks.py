@@ -4,7 +4,7 @@ import subprocess
 
 import pytest
 
-from tidepool.host.runtime.interface import Declined
+from tidepool.drivers.interface import Declined
 
 # The helper attaches as soon as it sees that someone else has, or that the snapshot is over.
 CHECKER = """

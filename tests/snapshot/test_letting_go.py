@@ -10,10 +10,10 @@ from contextlib import suppress
 import pytest
 
 from tidepool import process_tree
-from tidepool.host.runtime.freezer.waking import wake
-from tidepool.host.runtime.interface import Declined
-from tidepool.host.runtime.snapshot.calls import Calls
-from tidepool.host.runtime.snapshot.run import SnapshotRun
+from tidepool.drivers.interface import Declined
+from tidepool.drivers.sandbox.freezer.waking import wake
+from tidepool.drivers.snapshot.calls import Calls
+from tidepool.drivers.snapshot.run import SnapshotRun
 from tidepool.model.job import Cause
 
 ORPHANING = """

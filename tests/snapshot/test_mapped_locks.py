@@ -4,7 +4,7 @@
 import pytest
 
 from tests.snapshot.test_shared_state import PROGRAM
-from tidepool.host.runtime.interface import Declined
+from tidepool.drivers.interface import Declined
 
 TAKERS = {
     "flock": "def take(file, shared=False): fcntl.flock(file, fcntl.LOCK_NB | (fcntl.LOCK_SH if shared else fcntl.LOCK_EX))",

@@ -12,9 +12,9 @@ import pytest
 
 from tests.checkpoint.copy_helpers import JOB
 from tidepool.checkpoint.capture.tracker import Tracker
-from tidepool.checkpoint.carried import Carried
 from tidepool.checkpoint.errors import BadCopy
-from tidepool.host.runtime.snapshot.memory import index, residence
+from tidepool.checkpoint.virtual_files import VirtualFile
+from tidepool.drivers.snapshot.memory import index, residence
 from tidepool.model.job import Cause, Outcome
 
 MIB = 2**20
@@ -205,7 +205,7 @@ def proportional_size(job):
     return sum(int(line.split()[1]) for line in lines if line.startswith("Pss_Anon")) * 1024
 
 
-class Tampered(Carried):
+class Tampered(VirtualFile):
     def __init__(self, carried, content):
         self.sizes = carried.sizes | {index.NAME: len(content)}
         self._carried, self._content = carried, content

@@ -2,7 +2,7 @@
 
 import asyncio
 
-from tidepool.host.runtime import own_files
+from tidepool.drivers.sandbox import own_files
 
 COUNTS_ITS_THREADS = """import ctypes, os
 def fork(fork=os.fork):

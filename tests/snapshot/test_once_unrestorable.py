@@ -6,8 +6,8 @@ from functools import cache
 import pytest
 
 from tests.snapshot.test_shared_state import PROGRAM
-from tidepool.host.runtime import own_files
-from tidepool.host.runtime.interface import Declined
+from tidepool.drivers.interface import Declined
+from tidepool.drivers.sandbox import own_files
 
 CASES = {
     "a sealed memfd that is mapped": """

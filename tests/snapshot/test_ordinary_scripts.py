@@ -6,7 +6,7 @@ import subprocess
 import pytest
 
 from tests.snapshot.conftest import PRELUDE
-from tidepool.host.runtime.interface import Declined
+from tidepool.drivers.interface import Declined
 from tidepool.model.job import Cause, Outcome
 
 SUCCESS = Outcome(Cause.EXITED, 0)

@@ -6,9 +6,9 @@ from functools import cache
 import msgspec
 import pytest
 
-from tidepool.host.runtime import own_files
-from tidepool.host.runtime.interface import Declined
-from tidepool.host.runtime.snapshot import platform
+from tidepool.drivers.interface import Declined
+from tidepool.drivers.sandbox import own_files
+from tidepool.drivers.snapshot import platform
 from tidepool.model.cpu_features import WORDS
 from tidepool.model.platforms import Cpu, Platform
 

@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 
-from tidepool.host.runtime import autogroups
+from tidepool.drivers.sandbox import autogroups
 
 pytestmark = pytest.mark.skipif(not autogroups.are_used(), reason="this kernel has no autogroups")
 

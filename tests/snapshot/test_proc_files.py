@@ -2,7 +2,7 @@
 
 import pytest
 
-from tidepool.host.runtime.interface import Declined
+from tidepool.drivers.interface import Declined
 
 OPENS = """import subprocess, threading
 (thread := threading.Thread(target=threading.Event().wait, daemon=True)).start()

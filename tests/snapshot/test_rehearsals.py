@@ -9,9 +9,9 @@ from contextlib import ExitStack
 import pytest
 
 from tidepool import process_tree
-from tidepool.host.runtime.interface import Declined
-from tidepool.host.runtime.snapshot import plan, progress, rehearsal
-from tidepool.host.runtime.snapshot.memory.filler import Filler
+from tidepool.drivers.interface import Declined
+from tidepool.drivers.snapshot import plan, progress, rehearsal
+from tidepool.drivers.snapshot.memory.filler import Filler
 from tidepool.model.job import Cause, Outcome
 
 MANY_FILES = """import socket

@@ -7,8 +7,8 @@ from pathlib import Path
 import pytest
 
 from tidepool import process_tree
-from tidepool.host.runtime import own_files
-from tidepool.host.runtime.snapshot.run import SnapshotRun
+from tidepool.drivers.sandbox import own_files
+from tidepool.drivers.snapshot.run import SnapshotRun
 from tidepool.model.job import Cause, Outcome
 
 MAPPED = """import mmap

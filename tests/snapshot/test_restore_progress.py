@@ -4,7 +4,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from tidepool.host.runtime.snapshot import progress
+from tidepool.drivers.snapshot import progress
 from tidepool.model.job import Cause
 
 DAY = 86_400

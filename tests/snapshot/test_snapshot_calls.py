@@ -9,8 +9,8 @@ from pathlib import Path
 
 import pytest
 
-from tidepool.host.runtime.freezer import Freezer
-from tidepool.host.runtime.snapshot.calls import Calls
+from tidepool.drivers.sandbox.freezer import Freezer
+from tidepool.drivers.snapshot.calls import Calls
 from tidepool.model.job import Cause, Outcome
 
 CASES = {
@@ -48,7 +48,7 @@ async def test_so_they_do_when_a_dump_finds_the_rest_of_one_about_to_begin(start
     job = await start(["./calls", "recvmsg"], inputs={"calls": program.read_bytes()})
     follow = Calls._follow_transfers
     monkeypatch.setattr(Calls, "_follow_transfers", lambda self: job.saves > 3 and follow(self))
-    monkeypatch.setattr("tidepool.host.runtime.leftovers.GRACE_SECONDS", 3.0)
+    monkeypatch.setattr("tidepool.drivers.sandbox.leftovers.GRACE_SECONDS", 3.0)
     result = await asyncio.wait_for(job.finish(0.08, 0), 100)
     assert (result.outcome, result.stdout, result.stderr) == WELL
     assert job.saves > 3

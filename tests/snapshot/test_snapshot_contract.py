@@ -14,9 +14,10 @@ import pytest
 
 from tests.runtime.test_leftovers import KILLED, WORKERS
 from tidepool import process_tree
-from tidepool.host.runtime import host_memory, leftovers, signal_watch
-from tidepool.host.runtime.interface import Declined, SafePoint
-from tidepool.host.runtime.snapshot import sandbox
+from tidepool.drivers.interface import Declined, SafePoint
+from tidepool.drivers.sandbox import leftovers
+from tidepool.drivers.sandbox.guards import host_memory, signal_watch
+from tidepool.drivers.snapshot import sandbox
 from tidepool.model.job import Cause, Outcome
 
 SUCCESS = Outcome(Cause.EXITED, 0)

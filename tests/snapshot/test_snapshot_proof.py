@@ -6,8 +6,8 @@ import os
 import pytest
 from msgspec.structs import replace
 
-from tidepool.host.runtime.snapshot import offering, plan, proof
-from tidepool.host.runtime.snapshot.runtime import SnapshotRuntime
+from tidepool.drivers.snapshot import offering, plan, proof
+from tidepool.drivers.snapshot.runtime import SnapshotRuntime
 from tidepool.local import doctor
 from tidepool.model.errors import TidepoolError
 from tidepool.model.fleet import Offer

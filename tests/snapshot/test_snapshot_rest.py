@@ -1,6 +1,6 @@
 """Between snapshots, the thread that follows a job's system calls sleeps."""
 
-from tidepool.host.runtime.snapshot.calls import Calls
+from tidepool.drivers.snapshot.calls import Calls
 
 
 def test_a_look_that_finds_no_wait_due_asks_for_no_other(tmp_path):

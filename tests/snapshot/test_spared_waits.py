@@ -5,7 +5,7 @@ import time
 
 import pytest
 
-from tidepool.host.runtime.snapshot.calls import Calls
+from tidepool.drivers.snapshot.calls import Calls
 
 PAUSE = 3.0
 # Each waits for 3 s, and its partner answers only once the test lets it go on.

@@ -3,7 +3,7 @@
 import pytest
 
 from tests.snapshot.test_shared_state import PROGRAM
-from tidepool.host.runtime.interface import Declined
+from tidepool.drivers.interface import Declined
 
 
 @pytest.mark.parametrize("is_shared", [False, True])

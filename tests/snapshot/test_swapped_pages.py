@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from tidepool.host.runtime.snapshot.memory import residence
+from tidepool.drivers.snapshot.memory import residence
 
 
 def test_a_page_that_leaves_swap_during_the_dump_still_counts(tmp_path, monkeypatch):

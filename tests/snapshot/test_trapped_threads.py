@@ -8,8 +8,8 @@ import time
 import pytest
 
 from tidepool import process_tree
-from tidepool.host.runtime.freezer.waking import wake
-from tidepool.host.runtime.snapshot.calls import _Wait
+from tidepool.drivers.sandbox.freezer.waking import wake
+from tidepool.drivers.snapshot.calls import _Wait
 
 # The shim leaves code that may be written as it is, so each of these calls of `times` is trapped.
 TRAPPED = """

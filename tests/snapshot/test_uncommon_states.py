@@ -6,11 +6,11 @@ from types import SimpleNamespace
 import pytest
 
 from tests.snapshot.test_shared_state import PROGRAM
-from tidepool.host.runtime.interface import Declined
-from tidepool.host.runtime.snapshot.init.job import Job
-from tidepool.host.runtime.snapshot.init.part import Decline
-from tidepool.host.runtime.snapshot.init.tasks import Tasks
-from tidepool.host.runtime.snapshot.layout import REAPER_PID
+from tidepool.drivers.interface import Declined
+from tidepool.drivers.snapshot.init.job import Job
+from tidepool.drivers.snapshot.init.part import Decline
+from tidepool.drivers.snapshot.init.tasks import Tasks
+from tidepool.drivers.snapshot.layout import REAPER_PID
 from tidepool.model.job import Cause, Outcome
 
 IGNORING = "signal.signal(signal.SIGTRAP, signal.SIG_IGN); move(); os.kill(os.getpid(), signal.SIGTRAP)"

@@ -7,7 +7,7 @@ import re
 import pytest
 
 from tests.snapshot.test_kernel_state import IMPORTS
-from tidepool.host.runtime.interface import Declined
+from tidepool.drivers.interface import Declined
 
 CAN_PEEK_PAST = [*map(int, re.findall(r"\d+", os.uname().release)[:2])] >= [6, 9]
 URGENT = "a, b = connected(); a.send(b'ab!', socket.MSG_OOB); select.select([], [], [b]); "

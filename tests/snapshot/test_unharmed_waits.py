@@ -9,10 +9,10 @@ import time
 
 import pytest
 
-from tidepool.host.runtime.freezer.transfers import Cut
-from tidepool.host.runtime.interface import Declined
-from tidepool.host.runtime.snapshot import fifo_search, fifo_waits
-from tidepool.host.runtime.snapshot.calls import Calls
+from tidepool.drivers.interface import Declined
+from tidepool.drivers.sandbox.freezer.transfers import Cut
+from tidepool.drivers.snapshot import fifo_search, fifo_waits
+from tidepool.drivers.snapshot.calls import Calls
 from tidepool.model.job import Cause
 
 TERMINAL = """

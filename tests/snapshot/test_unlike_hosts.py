@@ -11,9 +11,9 @@ from pathlib import Path
 import pytest
 
 from tests.containers.small import make_root
-from tidepool.host.runtime import bubblewrap
-from tidepool.host.runtime.interface import Declined
-from tidepool.host.runtime.snapshot import host_files
+from tidepool.drivers.interface import Declined
+from tidepool.drivers.sandbox import bubblewrap
+from tidepool.drivers.snapshot import host_files
 from tidepool.model.spec import Bundle
 
 LISTER = """

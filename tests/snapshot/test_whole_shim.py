@@ -9,7 +9,7 @@ from pathlib import Path
 import pytest
 
 import tidepool.engine
-from tidepool.host.runtime.snapshot import layout
+from tidepool.drivers.snapshot import layout
 
 LIBC = "import ctypes, signal, struct, threading; libc = ctypes.CDLL(None)\n"
 SPENT = LIBC + "while time.process_time() < 1.5: pass\nmove()\nbegan = time.process_time()\n"

@@ -23,7 +23,7 @@ from tidepool.broker.vault.service import Vault
 from tidepool.client.config import ClientConfig
 from tidepool.client.transport import Transport
 from tidepool.files import blobs
-from tidepool.host.vault import VaultClient
+from tidepool.host.servers.vault import VaultClient
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.fleet import HostInfo, HostState, Offer, Room
 from tidepool.model.job import Cause, Ending, Head, Outcome, Output, Stream

@@ -13,7 +13,7 @@ from tidepool.broker.vault.service import Vault
 from tidepool.client.downloads import fetch_results
 from tidepool.files import blobs
 from tidepool.files.results import pack_results
-from tidepool.host import vault_line
+from tidepool.host.servers import vault_line
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.job import Head, Stream
 from tidepool.net import ping

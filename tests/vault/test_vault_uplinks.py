@@ -6,7 +6,7 @@ from collections import Counter
 
 import pytest
 
-from tidepool.broker.core.uplinks import Shares, Way
+from tidepool.broker.core.placement.uplinks import Shares, Way
 from tidepool.broker.vault import peers, routes, uplinks
 from tidepool.broker.vault.namespace import Namespace
 from tidepool.broker.vault.questions import ReadResults
@@ -18,8 +18,8 @@ from tidepool.files import blobs
 from tidepool.files.blobs import PART_BYTES, BlobFolder
 from tidepool.files.results import pack_results
 from tidepool.files.wire import UNPACED_BYTES
-from tidepool.host import vault as host_vault
-from tidepool.host import vault_line
+from tidepool.host.servers import vault as host_vault
+from tidepool.host.servers import vault_line
 from tidepool.model.views import Member, Role
 from tidepool.net.pacer import PIECE_BYTES, Pacer, Pieces
 

@@ -10,10 +10,10 @@ from msgspec.structs import replace
 from tests.broker_core.harness import OFFER, Pool, refused
 from tidepool import process_tree
 from tidepool.client.job_file import JobFile
-from tidepool.host.runtime.choice import Runtimes
-from tidepool.host.runtime.host_disk import HostDisk
-from tidepool.host.runtime.vm import qemu, self_test
-from tidepool.host.runtime.vm.runtime import VmRuntime
+from tidepool.drivers.choice import Runtimes
+from tidepool.drivers.sandbox.guards.host_disk import HostDisk
+from tidepool.drivers.vm import qemu, self_test
+from tidepool.drivers.vm.runtime import VmRuntime
 from tidepool.image.build import build_image
 from tidepool.model.errors import Code
 from tidepool.model.flavours import Flavour, Vms, choose_flavour

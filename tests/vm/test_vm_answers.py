@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 
-from tidepool.host.runtime.vm import monitor
+from tidepool.drivers.vm import monitor
 
 pytestmark = pytest.mark.timeout(60)
 

@@ -19,8 +19,8 @@ from msgspec.structs import replace
 
 from tidepool import process_tree
 from tidepool.client.drives import drives_of
-from tidepool.host.runtime.interface import Launch, SafePoint
-from tidepool.host.runtime.vm.runtime import VmRuntime
+from tidepool.drivers.interface import Launch, SafePoint
+from tidepool.drivers.vm.runtime import VmRuntime
 from tidepool.image.layout import INITRD, KERNEL, ROOT
 from tidepool.model.job import Cause, Outcome
 from tidepool.model.spec import Bundle, JobSpec

@@ -8,8 +8,8 @@ from types import SimpleNamespace
 
 import pytest
 
-from tidepool.host.runtime.interface import Launch
-from tidepool.host.runtime.vm import guest_job, monitor, qemu, runtime
+from tidepool.drivers.interface import Launch
+from tidepool.drivers.vm import guest_job, monitor, qemu, runtime
 from tidepool.model.flavours import Flavour
 from tidepool.model.spec import JobSpec
 

@@ -9,8 +9,8 @@ from types import SimpleNamespace
 import pytest
 
 from tests.files.test_bundles import write
-from tidepool.host.runtime.vm import guest_files
-from tidepool.host.runtime.vm.runtime import VmRuntime
+from tidepool.drivers.vm import guest_files
+from tidepool.drivers.vm.runtime import VmRuntime
 
 
 async def test_results_that_cannot_be_read_are_not_taken_for_none(tmp_path, monkeypatch):

@@ -7,8 +7,8 @@ import os
 import pytest
 
 from tests.vm.test_vm_endings import MIB, RUNTIME, finish, prepare, pytestmark  # noqa: F401
-from tidepool.host.runtime import own_files
-from tidepool.host.runtime.vm import sandbox
+from tidepool.drivers.sandbox import own_files
+from tidepool.drivers.vm import sandbox
 from tidepool.model.job import Cause, Outcome
 from tidepool.model.spec import Resources
 

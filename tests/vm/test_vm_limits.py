@@ -6,9 +6,9 @@ from pathlib import Path
 
 import pytest
 
-from tidepool.host.runtime.interface import Launch
-from tidepool.host.runtime.vm import guest_drive, monitor
-from tidepool.host.runtime.vm.sandbox import monitors_launch
+from tidepool.drivers.interface import Launch
+from tidepool.drivers.vm import guest_drive, monitor
+from tidepool.drivers.vm.sandbox import monitors_launch
 from tidepool.model.flavours import Flavour
 from tidepool.model.spec import GIB, JobSpec, Resources
 

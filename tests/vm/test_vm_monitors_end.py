@@ -4,9 +4,9 @@ import dataclasses
 import json
 import tarfile
 
-from tidepool.host.runtime.interface import Launch, SafePoint
-from tidepool.host.runtime.process import ProcessRuntime
-from tidepool.host.runtime.vm.sandbox import VmSandbox, monitors_launch
+from tidepool.drivers.exit.runtime import ProcessRuntime
+from tidepool.drivers.interface import Launch, SafePoint
+from tidepool.drivers.vm.sandbox import VmSandbox, monitors_launch
 from tidepool.model.job import Cause, Outcome
 from tidepool.model.spec import Flavour, JobSpec
 

@@ -8,7 +8,7 @@ import msgspec
 
 from tests.web.browser import chromium, sign_in
 from tests.web.seeded import Seeded, serving, token_of
-from tidepool.broker.core.survey import FRESH_SECONDS
+from tidepool.broker.core.placement.survey import FRESH_SECONDS
 from tidepool.broker.metrics import Brokers, Reading
 
 PICTURE = Path(__file__).parents[2] / "docs/images/pool.png"

@@ -3,7 +3,7 @@ import pytest
 
 from tests.broker_core.harness import Pool
 from tests.web.seeded import Seeded
-from tidepool.broker.core.survey import FRESH_SECONDS, MAX_RISKS, MUCH_WORK_SECONDS
+from tidepool.broker.core.placement.survey import FRESH_SECONDS, MAX_RISKS, MUCH_WORK_SECONDS
 from tidepool.model.fleet import HostState
 from tidepool.model.overview import Protection, Share
 from tidepool.model.views import UserRequest

@@ -8,7 +8,7 @@ from playwright.sync_api import expect
 from tests.web.browser import sign_in
 from tests.web.seeded import Seeded, serving, token_of
 from tests.web.test_page import opened
-from tidepool.broker.core.transitions import dependency_failed
+from tidepool.broker.core.jobs.transitions import dependency_failed
 from tidepool.model import site_messages as site
 from tidepool.model.job import JobState
 from tidepool.model.views import Member, Role, UserRequest

@@ -14,7 +14,7 @@ from aiohttp import web
 
 from tidepool.broker.api.requests import refuse_if_abandoned
 from tidepool.broker.core import BrokerCore
-from tidepool.broker.core.accounts import ADMIN
+from tidepool.broker.core.accounts.users import ADMIN
 from tidepool.broker.leadership import Leadership
 from tidepool.broker.peers import BrokerPeers
 from tidepool.durable import write_file

@@ -13,9 +13,9 @@ from tidepool.broker.chores import ChoreFailed, Chores
 from tidepool.broker.cold_files import CoreLeader
 from tidepool.broker.commit_loop import CommitLoop
 from tidepool.broker.core import BrokerCore, recover
-from tidepool.broker.core.merging import merge
+from tidepool.broker.core.recovery.merging import merge
+from tidepool.broker.core.recovery.trust import review_of
 from tidepool.broker.core.schema import ONLY, Table
-from tidepool.broker.core.trust import review_of
 from tidepool.broker.ledger.checksum import CheckedTerm, last_term_was_checked
 from tidepool.broker.ledger.cold import ColdTerm, Store, whole
 from tidepool.broker.ledger.interface import Ledger, Record, Term, TermLost, read_all

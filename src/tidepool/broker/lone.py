@@ -7,7 +7,7 @@ from contextlib import ExitStack, closing, suppress
 from typing import NoReturn
 
 from tidepool.broker.core import BrokerCore
-from tidepool.broker.core.schema import ONLY, Doubt, Snapshot, Table
+from tidepool.broker.core.schema import ONLY, Doubt, LedgerRows, Table
 from tidepool.broker.departures import brokers_in
 from tidepool.broker.leadership import Leadership
 from tidepool.broker.ledger import spare
@@ -116,7 +116,7 @@ class LoneLeader:
         """Takes the ledger from a mirror that has more, unless this one has been believed since."""
         records = await asyncio.to_thread(spare.sound_records, self._storage.sqlite)
         history = History(records)
-        if not self._peers.others() or (records and not self._is_unbelieved(Snapshot(records))):
+        if not self._peers.others() or (records and not self._is_unbelieved(LedgerRows(records))):
             return history
         awaited = self._peers.brokers().keys() - {self._name}
         while True:
@@ -143,7 +143,7 @@ class LoneLeader:
             )
             await asyncio.sleep(RETRY_SECONDS)
 
-    def _is_unbelieved(self, ledger: Snapshot) -> bool:
+    def _is_unbelieved(self, ledger: LedgerRows) -> bool:
         doubt = ledger.row(Table.DOUBT, ONLY, Doubt) or Doubt()
         return doubt.unwitnessed or (self._is_new_start and not ledger.raw(Table.HALT))
 

@@ -17,9 +17,9 @@ from typing import Annotated
 from msgspec import Meta, Struct
 from msgspec.structs import replace
 
-from tidepool.checkpoint.carried import Carried, malformed
 from tidepool.checkpoint.tables.arrays import np
 from tidepool.checkpoint.tables.entries import MAX_MANIFEST_BYTES, MODE_BITS, Entries, Kind
+from tidepool.checkpoint.virtual_files import VirtualFile, malformed
 from tidepool.files.cursor import Cursor
 
 NAME = "attributes/table"
@@ -44,7 +44,7 @@ class Attributes(Struct, array_like=True):
     ] = {}  # each mtime that a manifest cannot hold, in seconds and nanoseconds
 
 
-def read(carried: Carried) -> Attributes:
+def read(carried: VirtualFile) -> Attributes:
     return carried.decode(NAME, Attributes, MAX_MANIFEST_BYTES)
 
 
@@ -83,7 +83,7 @@ def without(table: Attributes, numbers: list[int]) -> Attributes:
     )
 
 
-def put_back(directory: Path, carried: Carried, give_away: Callable[[Path], None]) -> None:
+def put_back(directory: Path, carried: VirtualFile, give_away: Callable[[Path], None]) -> None:
     """Into a directory that has just been restored. It is given to the job's user before any set-id bit."""
     if NAME not in carried.sizes:
         return

@@ -1,5 +1,5 @@
 /* The shim is copied into each process of a restored job, and makes the system calls that would show the new host.
- * Its other half is host/runtime/snapshot/identity/.
+ * Its other half is drivers/snapshot/identity/.
  *
  * It runs in any program, in place of one instruction. So it has no C library, no globals, no vector registers, and no
  * lock that it waits for. */

@@ -13,27 +13,26 @@ from aiohttp import web
 from msgspec.structs import replace
 
 from tidepool.checkpoint.store import CopyStore
+from tidepool.drivers.exit import offered_features
+from tidepool.drivers.interface import Runtime
 from tidepool.host.clock import WakingClock
 from tidepool.host.core import HostCore, effects, events
-from tidepool.host.exports import Exports
-from tidepool.host.inputs import INPUTS_PATH, Inputs
+from tidepool.host.inputs.cache import INPUTS_PATH, Inputs
+from tidepool.host.inputs.shared_inputs import SharedInputs
+from tidepool.host.instance.last_saves import wait_for_last_saves
 from tidepool.host.instance.worker import Worker
 from tidepool.host.instance.workplace import Services, Workplace
-from tidepool.host.last_saves import wait_for_last_saves
 from tidepool.host.lending.status import Status
 from tidepool.host.lending.throttle import Throttle
-from tidepool.host.link import ControllerLink
-from tidepool.host.meetings import Meetings
-from tidepool.host.memory import Memory
 from tidepool.host.mishaps import CoreFailed, Mishaps
-from tidepool.host.old_peers import COPY_PATH, OldPeers
-from tidepool.host.peers import HostPeers
-from tidepool.host.runtime.interface import Runtime
-from tidepool.host.runtime.safe_points import offered_features
-from tidepool.host.shared_inputs import SharedInputs
+from tidepool.host.peers.copies import HostPeers
+from tidepool.host.peers.meetings import Meetings
+from tidepool.host.peers.old_peers import COPY_PATH, OldPeers
+from tidepool.host.servers.exports import Exports
+from tidepool.host.servers.link import ControllerLink
+from tidepool.host.servers.memory import Memory
+from tidepool.host.servers.vault import VaultClient
 from tidepool.host.store_adapter import StoreAdapter
-from tidepool.host.tasks import in_thread
-from tidepool.host.vault import VaultClient
 from tidepool.model.errors import TidepoolError
 from tidepool.model.host_messages import (
     STOCKING,
@@ -55,6 +54,7 @@ from tidepool.model.host_messages import (
 )
 from tidepool.model.ids import Address, JobId, Ticket
 from tidepool.model.job import FINAL_STATES
+from tidepool.tasks import in_thread
 
 log = logging.getLogger(__name__)
 

@@ -5,7 +5,7 @@ A job is stopped with its agent, for all that the agent can tell, so that time i
 
 import time
 
-from tidepool.host.tasks import next_tick
+from tidepool.tasks import next_tick
 
 TICK_SECONDS = 1.0
 LEAST_PAUSE_SECONDS = 2.0  # a busy machine may keep the agent waiting for less

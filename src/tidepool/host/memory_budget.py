@@ -15,13 +15,14 @@ from weakref import WeakKeyDictionary
 
 from tidepool.checkpoint.capture.tracker import Tracker
 from tidepool.checkpoint.store import CopyStore
-from tidepool.host.admission import Admission
+from tidepool.drivers.interface import Launch
+from tidepool.drivers.sandbox.guards import host_memory
 from tidepool.host.core.events import MemoryUnused
+from tidepool.host.instance.admission import Admission
 from tidepool.host.mishaps import Mishaps
-from tidepool.host.runtime import host_memory
-from tidepool.host.runtime.interface import Launch
-from tidepool.host.tasks import Spawn, Tell, in_thread
+from tidepool.host.tasks import Spawn, Tell
 from tidepool.model.ids import Ticket
+from tidepool.tasks import in_thread
 
 LEAST_HELD_BYTES = 128 * 2**20  # for each runner, even where jobs use all the lent memory
 LOOK_SECONDS = (0.1, 30.0)  # least and most

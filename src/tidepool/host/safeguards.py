@@ -3,7 +3,7 @@
 import subprocess
 from pathlib import Path
 
-from tidepool.host.runtime import brief_fills, signal_watch
+from tidepool.drivers.sandbox.guards import brief_fills, signal_watch
 
 # On these, `host_disk.py` knows of every moment at which a write could have been refused.
 WATCHED_FILE_SYSTEMS = ("ext4", "xfs", "btrfs", "tmpfs")

@@ -9,10 +9,11 @@ from tidepool.checkpoint.store import CopyStore
 from tidepool.host.core.events import Copy, CopyDamaged, MemoryPinned, Persisted
 from tidepool.host.memory_budget import MemoryBudget
 from tidepool.host.mishaps import Mishaps
-from tidepool.host.tasks import Spawn, Tell, in_thread
+from tidepool.host.tasks import Spawn, Tell
 from tidepool.model.errors import TidepoolError
 from tidepool.model.ids import JobId
 from tidepool.model.job import Checkpoint, JobRecord
+from tidepool.tasks import in_thread
 
 log = logging.getLogger(__name__)
 

@@ -10,8 +10,8 @@ import msgspec
 from tidepool.broker.replication.process import NEEDS_ETCD, has_etcd
 from tidepool.client import Client, ClientConfig
 from tidepool.client.deployment import admin_config, init_pool, join_pool
+from tidepool.drivers.exit.runtime import ProcessRuntime
 from tidepool.durable import make_directory, write_file
-from tidepool.host.runtime.process import ProcessRuntime
 from tidepool.local.plan import Node, Plan
 from tidepool.local.pool import PLAN_FILE, LocalPool
 from tidepool.model.errors import Code, TidepoolError

@@ -15,12 +15,12 @@ from cryptography import x509
 from cryptography.exceptions import InvalidSignature
 
 from tidepool.broker.replication.process import NEEDS_ETCD, etcd_version
+from tidepool.drivers.exit.runtime import ProcessRuntime
+from tidepool.drivers.sandbox import cgroups
+from tidepool.drivers.sandbox.folders import walk
+from tidepool.drivers.snapshot.runtime import SnapshotRuntime
 from tidepool.host.lending import awake, status
-from tidepool.host.memory import Known, Memory
-from tidepool.host.runtime import cgroups
-from tidepool.host.runtime.folders import walk
-from tidepool.host.runtime.process import ProcessRuntime
-from tidepool.host.runtime.snapshot.runtime import SnapshotRuntime
+from tidepool.host.servers.memory import Known, Memory
 from tidepool.model.errors import TidepoolError
 from tidepool.model.fleet import ALLOW_UNSAFE, HostInfo
 from tidepool.model.ids import Address

@@ -19,7 +19,7 @@ import msgspec
 from tidepool.checkpoint.tree import remove_tree
 from tidepool.client.config import ClientConfig
 from tidepool.client.transport import Transport
-from tidepool.host import memory_folders
+from tidepool.drivers.sandbox import memory_folders
 from tidepool.local import processes
 from tidepool.local.launcher import LOG_FILE, launch
 from tidepool.local.plan import Node, Plan

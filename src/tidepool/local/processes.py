@@ -10,7 +10,7 @@ from typing import Self
 import msgspec
 
 from tidepool import process_tree
-from tidepool.host.runtime.freezer.waking import wake
+from tidepool.drivers.sandbox.freezer.waking import wake
 from tidepool.model.errors import Code, TidepoolError
 
 _KILL_SECONDS = 30.0

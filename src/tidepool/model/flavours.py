@@ -6,6 +6,8 @@ from enum import StrEnum
 
 from msgspec import Struct
 
+QEMU_MEMORY_BYTES = 512 << 20  # the most that QEMU may use besides the guest's
+
 
 class Flavour(Struct, frozen=True, order=True, array_like=True):
     machine: str  # QEMU's machine type, which carries its version

@@ -28,7 +28,7 @@ class Save(Message, frozen=True):
     sent_at: float | None = None  # at the earliest, by the leader's wall clock: it may be read late
 
 
-class Draft(Message, frozen=True):
+class Skip(Message, frozen=True, tag="Draft"):
     """Let the runner go on to its next checkpoint without saving this one. Earlier drafts are outlived."""
 
     checkpoint: Checkpoint
@@ -99,7 +99,7 @@ class SaveAnswer(Message, frozen=True):
     is_saved: bool
 
 
-Action: TypeAlias = Save | Draft | Claim | SetHolders | Note | End | Hold | HandBack | Exported | SaveAnswer
+Action: TypeAlias = Save | Skip | Claim | SetHolders | Note | End | Hold | HandBack | Exported | SaveAnswer
 
 
 class Change(Message, frozen=True):

@@ -10,7 +10,7 @@ KEPT_WITHDRAWALS = 4_000
 class Withdrawn(StrEnum):
     """Add no kind: a controller that is not yet upgraded would drop its link."""
 
-    JOB = "job"  # named USER/ID, and then as in `broker/core/cancellations.py`
+    JOB = "job"  # named USER/ID, and then as in `broker/core/recovery/cancellations.py`
     MEMBER = "member"  # NAME; or NAME ENROLMENT CAMPUS LAB, for a host's keys from before that enrolment
     # Any one, by its hash; or who has joined by one: a controller's CAMPUS/NAME, or a host's NAME CAMPUS LAB.
     TOKEN = "join"

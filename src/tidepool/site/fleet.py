@@ -113,7 +113,7 @@ class Host:
         self.room = NO_ROOM  # as it reported it, without the bookings
         self.bookings: dict[JobId, Resources] = {}  # slots promised that its reports do not show yet
         self.booked_copies: dict[JobId, int] = {}  # the disk that those jobs' copies will take besides
-        self.earmarks: dict[JobId, Resources] = {}  # kept for waiting jobs, the most urgent first
+        self.reservations: dict[JobId, Resources] = {}  # kept for waiting jobs, the most urgent first
         self.guests: set[JobId] = set()  # other campuses' jobs among those
         self.misfits: set[JobId] = set()  # and new jobs, which come last
         self.ready_for: tuple[JobId, ...] = ()  # see `HostInfo`. Of another campus's host.
@@ -165,7 +165,7 @@ class Host:
 
     def room_for(self, job: JobId | None) -> Room:
         """What is neither booked nor kept for a job ahead of that one."""
-        ahead = [self.earmarks[each] for each in takewhile(lambda each: each != job, self.earmarks)]
+        ahead = [self.reservations[each] for each in takewhile(lambda each: each != job, self.reservations)]
         room = left_of(self.unbooked, ahead)
         if coming := sum(self._yet_to_come(each) for each in self.booked_copies if each != job):
             room = Room(room.slots, replace(room.free, disk=room.free.disk - coming))
@@ -178,7 +178,7 @@ class Host:
     def room_for_guest(self, job: JobId | None) -> Room:
         """Another campus's restore goes before our new jobs."""
         return self.room_for(
-            next((each for each in self.earmarks if each == job or each in self.misfits), None)
+            next((each for each in self.reservations if each == job or each in self.misfits), None)
         )
 
     def is_in_the_way(self, job: JobId) -> bool:
@@ -204,7 +204,7 @@ class Host:
             self.errors,
             tuple(
                 job
-                for job, needs in self.earmarks.items()
+                for job, needs in self.reservations.items()
                 if job in self.guests and self.room_for(job).fits(needs)
             ),
             self.cleared_for,

@@ -7,7 +7,7 @@ from typing import Any, TypeVar
 from msgspec.structs import asdict, replace
 
 from tidepool.broker.core import BrokerCore
-from tidepool.broker.core.tokens import hash_token, id_of
+from tidepool.broker.core.accounts.tokens import hash_token, id_of
 from tidepool.model import routes
 from tidepool.model.access import Act, Me, NewUsersRequest, Tokens, TokenView
 from tidepool.model.errors import Code, TidepoolError

@@ -10,7 +10,7 @@ from tidepool.broker.api.batches import RawBatch, submit_batch
 from tidepool.broker.api.call import Call
 from tidepool.broker.api.rows import table_of, with_rows
 from tidepool.broker.core import BrokerCore
-from tidepool.broker.core.control import Control
+from tidepool.broker.core.jobs.control import Control
 from tidepool.broker.departures import brokers_in
 from tidepool.broker.vault.service import Vault
 from tidepool.model import routes

@@ -7,7 +7,7 @@ from functools import cached_property
 import msgspec
 
 from tidepool.broker.backup.editing import LedgerEditor
-from tidepool.broker.core.labels import Label
+from tidepool.broker.core.recovery.labels import Label
 from tidepool.broker.ledger.interface import Record
 from tidepool.broker.signer import Signer
 from tidepool.broker.vault.disk import Disk

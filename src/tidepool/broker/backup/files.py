@@ -9,7 +9,7 @@ from typing import NamedTuple
 import aiohttp
 
 from tidepool.broker.core import BrokerCore
-from tidepool.broker.core.schema import Inputs, Snapshot, Table
+from tidepool.broker.core.schema import Inputs, LedgerRows, Table
 from tidepool.broker.ledger.interface import Record
 from tidepool.broker.signer import Signer
 from tidepool.broker.vault.contents import Contents
@@ -59,7 +59,7 @@ class Inventory:
                 self.needs.append(need)
                 if job.output == Output() and not job.results:
                     self.only_partial.add(need)
-        for name, inputs in Snapshot(records).rows(Table.INPUTS, Inputs):
+        for name, inputs in LedgerRows(records).rows(Table.INPUTS, Inputs):
             if inputs.whole:
                 namespace = Namespace.of_inputs(name.partition("/")[0], inputs.bundle.digest, inputs.number)
                 self.needs.append(Need(namespace, Output(), inputs.bundle))

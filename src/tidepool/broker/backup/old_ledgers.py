@@ -9,8 +9,8 @@ from tempfile import TemporaryDirectory
 
 from tidepool.broker.backup.folder import given_back
 from tidepool.broker.core import BrokerCore
-from tidepool.broker.core.schema import Snapshot, Table
-from tidepool.broker.core.stored_jobs import StoredJobs
+from tidepool.broker.core.jobs.stored_jobs import StoredJobs
+from tidepool.broker.core.schema import LedgerRows, Table
 from tidepool.broker.ledger import cold
 from tidepool.broker.ledger.checksum import position
 from tidepool.broker.ledger.interface import LedgerDamaged, Record
@@ -28,7 +28,7 @@ _UNREADABLE = (TidepoolError, LedgerDamaged, OSError)
 log = logging.getLogger(__name__)
 
 
-async def ledgers_after(backup: list[Record], folders: Sequence[Path], scratch: Path) -> list[Snapshot]:
+async def ledgers_after(backup: list[Record], folders: Sequence[Path], scratch: Path) -> list[LedgerRows]:
     """Of each history that went on from the backup, the latest first. A restore begins another."""
     found: list[list[Record]] = []
     for folder in folders:
@@ -44,10 +44,10 @@ async def ledgers_after(backup: list[Record], folders: Sequence[Path], scratch: 
     for records in sorted(found, key=position, reverse=True):
         if not any(has(each, last_write(records)) for each in latest):
             latest.append(records)
-    return list(map(Snapshot, latest))
+    return list(map(LedgerRows, latest))
 
 
-def learn_from(later: Snapshot, core: BrokerCore) -> None:
+def learn_from(later: LedgerRows, core: BrokerCore) -> None:
     """Controllers are heard all the same, since a disk cannot show that it is the latest."""
     jobs = StoredJobs(later)
     for number in core.lost_saves.unfinished():

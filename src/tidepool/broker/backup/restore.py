@@ -24,12 +24,12 @@ from tidepool.broker.backup.folder import Backup, BackupFolder
 from tidepool.broker.backup.old_ledgers import learn_from, ledgers_after, opened_vault
 from tidepool.broker.backup.summary import Summary, summarise
 from tidepool.broker.core import recover
-from tidepool.broker.core.jobs import SUBMISSION_COUNTER
+from tidepool.broker.core.accounts.storage import LOST_JOBS
+from tidepool.broker.core.jobs.records import SUBMISSION_COUNTER
 from tidepool.broker.core.outbox import WITHDRAWAL_COUNTER
-from tidepool.broker.core.recovery import NUMBERS_PER_ERA
-from tidepool.broker.core.schema import ONLY, Halt, SkippedNumbers, Snapshot, Table
-from tidepool.broker.core.storage import LOST_JOBS
-from tidepool.broker.core.trust import review_of
+from tidepool.broker.core.recovery.acceptance import NUMBERS_PER_ERA
+from tidepool.broker.core.recovery.trust import review_of
+from tidepool.broker.core.schema import ONLY, Halt, LedgerRows, SkippedNumbers, Table
 from tidepool.broker.ledger.checksum import last_term_was_checked, with_checksum
 from tidepool.broker.ledger.interface import Record
 from tidepool.broker.ledger.sqlite import create
@@ -124,7 +124,7 @@ async def _restore(
     later = await ledgers_after(backup.records, salvage, layout.data)
     salvaged = await asyncio.to_thread(_last_sequence_of, later, salvage, signer)
     records = _with_skip(_recovered(backup.records, others, max(salvaged, source.restored_sequence())))
-    source.note_restored(Snapshot(records).floors().sequence)
+    source.note_restored(LedgerRows(records).floors().sequence)
 
     summary = await _read_whole(source, backup, inventory, copy_to=vault)
     checkpoints = SalvagedCheckpoints(records, signer, vault)
@@ -148,7 +148,7 @@ async def _restore(
     return summary
 
 
-def _last_sequence_of(ledgers: Sequence[Snapshot], folders: Sequence[Path], signer: Signer) -> int:
+def _last_sequence_of(ledgers: Sequence[LedgerRows], folders: Sequence[Path], signer: Signer) -> int:
     """Only an earlier era's saves are taken back, and a copy of a backup lacks the note of a restore."""
     sequences = [each.floors().sequence for each in ledgers]
     for folder in folders:
@@ -268,7 +268,7 @@ def _recovered(records: list[Record], retired: list[Member], used_sequence: int)
 
 
 def _with_new_token(
-    records: list[Record], signer: Signer, revokes_others: bool, later: Sequence[Snapshot] = ()
+    records: list[Record], signer: Signer, revokes_others: bool, later: Sequence[LedgerRows] = ()
 ) -> tuple[list[Record], str]:
     core = (editor := LedgerEditor(records, signer)).core
     core.trust.issue_admin_token()
@@ -282,7 +282,7 @@ def _with_new_token(
 
 def _with_skip(records: list[Record]) -> list[Record]:
     """A restore of another backup may have had this era, and a stamp says so only once a node connects."""
-    ledger, skip = Snapshot(records), secrets.randbelow(NUMBERS_PER_ERA // 2)
+    ledger, skip = LedgerRows(records), secrets.randbelow(NUMBERS_PER_ERA // 2)
     changes = {Table.FLOORS.key(ONLY): msgspec.msgpack.encode(replace(ledger.floors(), skip=skip))}
     for counter in (SUBMISSION_COUNTER, WITHDRAWAL_COUNTER):
         last = ledger.row(Table.COUNTER, counter, int) or 0

@@ -18,7 +18,7 @@ import aiohttp
 from tidepool.broker.backup.files import Inventory, Reader, by_namespace
 from tidepool.broker.backup.folder import Backup, BackupFolder
 from tidepool.broker.backup.summary import Summary, summarise
-from tidepool.broker.core.schema import ONLY, Halt, Snapshot, Table
+from tidepool.broker.core.schema import ONLY, Halt, LedgerRows, Table
 from tidepool.broker.ledger import cold
 from tidepool.broker.ledger.checksum import verify, with_checksum
 from tidepool.broker.ledger.etcd import OPEN, all_records
@@ -98,7 +98,7 @@ async def _take(broker: Folder, target: BackupFolder) -> Summary:
             read_at = time.monotonic()
             if records != cold.without_files(records):
                 records = with_checksum(await cold.whole(records, reader.read_ledger_file))
-            _require_progress(Snapshot(records), earlier, target.path)
+            _require_progress(LedgerRows(records), earlier, target.path)
             inventory = Inventory(records, keys)
             inventory.core.members.require(broker.name)
             missed = await reader.read(inventory.needs)
@@ -152,12 +152,12 @@ def commit(
     return summarise(backup, inventory, reader)
 
 
-def _require_progress(ledger: Snapshot, earlier: Backup | None, path: Path) -> None:
+def _require_progress(ledger: LedgerRows, earlier: Backup | None, path: Path) -> None:
     """A nightly backup must not replace a good one with a ledger that has lost writes."""
     if halt := ledger.row(Table.HALT, ONLY, Halt):
         raise TidepoolError(Code.CONFLICT, f"No backup was taken. {halt.message}")
     if earlier:
-        old = Snapshot(earlier.records)
+        old = LedgerRows(earlier.records)
         terms = dict(ledger.rows(Table.TERM, int))
         if ledger.floors() != old.floors() or any(
             terms.get(term, 0) < last for term, last in old.rows(Table.TERM, int)

@@ -16,7 +16,7 @@ import msgspec
 from msgspec.structs import replace
 
 from tidepool.broker.core.outbox import Outbox
-from tidepool.broker.core.schema import LastChange, Snapshot, Table
+from tidepool.broker.core.schema import LastChange, LedgerRows, Table
 from tidepool.broker.core.settings import Clock
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import UserName
@@ -68,7 +68,7 @@ class ForgottenError(TidepoolError):
 
 
 class Callers:
-    def __init__(self, snapshot: Snapshot, outbox: Outbox, clock: Clock) -> None:
+    def __init__(self, snapshot: LedgerRows, outbox: Outbox, clock: Clock) -> None:
         self._outbox = outbox
         self._clock = clock
         self._last: defaultdict[UserName, OrderedDict[str, LastChange]] = defaultdict(OrderedDict)

@@ -3,38 +3,38 @@
 from collections.abc import Callable, Iterable
 from functools import partial
 
-from tidepool.broker.core.accounts import Accounts
-from tidepool.broker.core.admission import Admission
-from tidepool.broker.core.assignments import Assignments
-from tidepool.broker.core.audit import Audit
+from tidepool.broker.core.accounts.audit import Audit
+from tidepool.broker.core.accounts.groups import Groups
+from tidepool.broker.core.accounts.members import Members
+from tidepool.broker.core.accounts.replacements import Replacements
+from tidepool.broker.core.accounts.storage import Storage
+from tidepool.broker.core.accounts.tokens import Tokens
+from tidepool.broker.core.accounts.usage import Meter, month_of
+from tidepool.broker.core.accounts.users import Accounts
 from tidepool.broker.core.callers import Callers
-from tidepool.broker.core.changes import Changes
-from tidepool.broker.core.control import Control
-from tidepool.broker.core.dependencies import Dependencies
-from tidepool.broker.core.directory import Demand, Directory
-from tidepool.broker.core.dispatch import Dispatcher
-from tidepool.broker.core.drains import Drainer
-from tidepool.broker.core.exports import Exports
-from tidepool.broker.core.groups import Groups
-from tidepool.broker.core.history import Histories
-from tidepool.broker.core.jobs import Jobs
-from tidepool.broker.core.labels import Labels
-from tidepool.broker.core.lost_saves import LostSaves
-from tidepool.broker.core.members import Members
+from tidepool.broker.core.jobs.admission import Admission
+from tidepool.broker.core.jobs.changes import Changes
+from tidepool.broker.core.jobs.control import Control
+from tidepool.broker.core.jobs.dependencies import Dependencies
+from tidepool.broker.core.jobs.exports import Exports
+from tidepool.broker.core.jobs.history import Histories
+from tidepool.broker.core.jobs.records import Jobs
 from tidepool.broker.core.outbox import Batch, Outbox
-from tidepool.broker.core.replacements import Replacements
+from tidepool.broker.core.placement.assignments import Assignments
+from tidepool.broker.core.placement.directory import Demand, Directory
+from tidepool.broker.core.placement.dispatch import Dispatcher
+from tidepool.broker.core.placement.drains import Drainer
+from tidepool.broker.core.placement.survey import Surveyor
+from tidepool.broker.core.placement.uplinks import UplinkDivider
+from tidepool.broker.core.recovery.labels import Labels
+from tidepool.broker.core.recovery.lost_saves import LostSaves
+from tidepool.broker.core.recovery.trust import LedgerTrust
+from tidepool.broker.core.recovery.unheard_hosts import UnheardHosts
+from tidepool.broker.core.recovery.witnesses import Witnesses
 from tidepool.broker.core.reports import Reports
-from tidepool.broker.core.schema import Snapshot, Table
+from tidepool.broker.core.schema import LedgerRows, Table
 from tidepool.broker.core.settings import Clock, Settings
 from tidepool.broker.core.sites import Sites
-from tidepool.broker.core.storage import Storage
-from tidepool.broker.core.survey import Surveyor
-from tidepool.broker.core.tokens import Tokens
-from tidepool.broker.core.trust import LedgerTrust
-from tidepool.broker.core.unheard_hosts import UnheardHosts
-from tidepool.broker.core.uplinks import UplinkDivider
-from tidepool.broker.core.usage import Meter, month_of
-from tidepool.broker.core.witnesses import Witnesses
 from tidepool.broker.signer import Signer
 from tidepool.model.job import Stamp
 from tidepool.model.views import Role
@@ -65,7 +65,7 @@ class BrokerCore:
     ) -> None:
         settings = settings or Settings()
         self.signer = signer
-        snapshot = Snapshot(pairs)
+        snapshot = LedgerRows(pairs)
         queue: FairQueue[Demand] = FairQueue()
         clock = self._clock = Clock(now, wall)
         outbox = self._outbox = Outbox(snapshot, term, signer, clock)

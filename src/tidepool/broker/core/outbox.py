@@ -16,8 +16,8 @@ from tidepool.broker.core.schema import (
     ONLY,
     Doubt,
     Halt,
+    LedgerRows,
     SkippedNumbers,
-    Snapshot,
     Table,
 )
 from tidepool.broker.core.settings import Clock
@@ -63,14 +63,14 @@ class _Parcel:
 _Post: TypeAlias = Roster | _Parcel | tuple[Withdrawal, ...]
 
 
-def last_withdrawal_in(snapshot: Snapshot) -> int:
+def last_withdrawal_in(snapshot: LedgerRows) -> int:
     """That it has logged or forgone. Its counter may have skipped far past that."""
     forgone = snapshot.row(Table.COUNTER, _FORGONE_COUNTER, int) or 0
     return max([forgone, *map(int, snapshot.raw(Table.WITHDRAWAL))])
 
 
 class Outbox:
-    def __init__(self, snapshot: Snapshot, term: str, signer: Signer, clock: Clock) -> None:
+    def __init__(self, snapshot: LedgerRows, term: str, signer: Signer, clock: Clock) -> None:
         self._clock = clock
         self.term = term
         self._signer = signer

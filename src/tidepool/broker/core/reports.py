@@ -10,18 +10,18 @@ from typing import TypeVar
 
 from msgspec.structs import replace
 
-from tidepool.broker.core.accounts import Accounts
-from tidepool.broker.core.assignments import Assignments
-from tidepool.broker.core.directory import CampusHosts, Demand, Directory
-from tidepool.broker.core.dispatch import Dispatcher, Intake
-from tidepool.broker.core.family import Family
-from tidepool.broker.core.history import Histories
-from tidepool.broker.core.jobs import Jobs
-from tidepool.broker.core.members import Members
+from tidepool.broker.core.accounts.members import Members
+from tidepool.broker.core.accounts.storage import Storage
+from tidepool.broker.core.accounts.users import Accounts
+from tidepool.broker.core.jobs.family import Family
+from tidepool.broker.core.jobs.history import Histories
+from tidepool.broker.core.jobs.records import Jobs
+from tidepool.broker.core.jobs.status import Viewer
+from tidepool.broker.core.jobs.waits import Waits
+from tidepool.broker.core.placement.assignments import Assignments
+from tidepool.broker.core.placement.directory import CampusHosts, Demand, Directory
+from tidepool.broker.core.placement.dispatch import Dispatcher, Intake
 from tidepool.broker.core.settings import Clock, Settings
-from tidepool.broker.core.status import Viewer
-from tidepool.broker.core.storage import Storage
-from tidepool.broker.core.waits import Waits
 from tidepool.model import limits
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.fleet import CampusPlan, HostInfo, HostState

@@ -315,7 +315,7 @@ def is_oversized(row: Struct) -> bool:
     return len(msgspec.msgpack.encode(row)) > MAX_REPORTED_BYTES
 
 
-class Snapshot:
+class LedgerRows:
     """The ledger's pairs, sorted into tables."""
 
     def __init__(self, pairs: Iterable[tuple[str, bytes]]) -> None:
@@ -351,7 +351,7 @@ class Snapshot:
 class SkippedNumbers:
     """Those that a broker which was given up may have issued, and that have not come back from it."""
 
-    def __init__(self, snapshot: Snapshot) -> None:
+    def __init__(self, snapshot: LedgerRows) -> None:
         self._merged = snapshot.raw(Table.MERGED)
         self._ranges: defaultdict[str, list[range]] = defaultdict(list)
         for name, last in snapshot.rows(Table.SKIPPED, int):

@@ -5,17 +5,17 @@ from typing import assert_never
 
 from msgspec.structs import replace
 
-from tidepool.broker.core.assignments import Assignments, Controller
-from tidepool.broker.core.changes import Changes
-from tidepool.broker.core.directory import Directory
-from tidepool.broker.core.dispatch import Dispatcher
-from tidepool.broker.core.jobs import Jobs, looked_after_by
-from tidepool.broker.core.lost_saves import LostSaves
-from tidepool.broker.core.members import Members
+from tidepool.broker.core.accounts.members import Members
+from tidepool.broker.core.accounts.storage import Storage
+from tidepool.broker.core.jobs.changes import Changes
+from tidepool.broker.core.jobs.records import Jobs, looked_after_by
 from tidepool.broker.core.outbox import LinkId, Outbox
+from tidepool.broker.core.placement.assignments import Assignments, Controller
+from tidepool.broker.core.placement.directory import Directory
+from tidepool.broker.core.placement.dispatch import Dispatcher
+from tidepool.broker.core.recovery.lost_saves import LostSaves
+from tidepool.broker.core.recovery.trust import LedgerTrust
 from tidepool.broker.core.settings import Clock
-from tidepool.broker.core.storage import Storage
-from tidepool.broker.core.trust import LedgerTrust
 from tidepool.model import site_messages
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.fleet import HostInfo

@@ -16,8 +16,8 @@ import aiohttp
 import msgspec
 from msgspec.structs import replace
 
+from tidepool.broker.core.recovery.trust import after_cold_start, past_lost_numbers
 from tidepool.broker.core.schema import Table
-from tidepool.broker.core.trust import after_cold_start, past_lost_numbers
 from tidepool.broker.enrolment import hand_over_rescue_token
 from tidepool.broker.ledger.checksum import position, with_checksum
 from tidepool.broker.ledger.cold import without_files

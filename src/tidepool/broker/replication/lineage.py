@@ -10,8 +10,8 @@ from typing import TypeAlias
 
 import msgspec
 
-from tidepool.broker.core.audit import pages_to_add
-from tidepool.broker.core.schema import ONLY, Appointment, Doubt, Snapshot, Table
+from tidepool.broker.core.accounts.audit import pages_to_add
+from tidepool.broker.core.schema import ONLY, Appointment, Doubt, LedgerRows, Table
 from tidepool.broker.ledger.checksum import KEY, Checksum, terms, with_checksum
 from tidepool.broker.ledger.cold import files_in, without_files
 from tidepool.broker.ledger.interface import Record
@@ -78,7 +78,7 @@ def give_way(records: list[Record], newer: list[Record]) -> list[Record]:
     for key, value in records:
         if key.startswith(tables) and Table.WITHDRAWAL.key(number := key.partition("/")[2]) not in taken:
             taken[Table.OWED.key(number)] = value
-    taken |= pages_to_add(Snapshot(without_files(newer)), Snapshot(without_files(records)))
+    taken |= pages_to_add(LedgerRows(without_files(newer)), LedgerRows(without_files(records)))
     if (idle_since := _idle_since(records)) and has(newer, idle_since):
         taken |= _promises(records, taken)
     return with_checksum((taken | _substance_at(last_write(newer), taken.items())).items())

@@ -11,7 +11,7 @@ from typing import Any, TypeAlias
 from msgspec.structs import replace
 
 from tidepool.broker.core import BrokerCore
-from tidepool.broker.core.uplinks import Shares, Way
+from tidepool.broker.core.placement.uplinks import Shares, Way
 from tidepool.broker.tasks import first_success
 from tidepool.broker.vault.batcher import Batcher
 from tidepool.broker.vault.peers import VaultPeers

@@ -5,8 +5,8 @@ from typing import TypeAlias
 from msgspec import Struct, field
 
 from tidepool.broker.core import BrokerCore
-from tidepool.broker.core.labels import label_for
-from tidepool.broker.core.uplinks import Shares, Way
+from tidepool.broker.core.placement.uplinks import Shares, Way
+from tidepool.broker.core.recovery.labels import label_for
 from tidepool.broker.vault.namespace import Namespace, Section
 from tidepool.model.access import Act
 from tidepool.model.errors import Code, TidepoolError

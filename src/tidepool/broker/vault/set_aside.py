@@ -5,8 +5,8 @@ import logging
 from collections.abc import Iterable
 from pathlib import Path
 
-from tidepool.broker.core.schema import Inputs, Snapshot, Table
-from tidepool.broker.core.stored_jobs import StoredJobs
+from tidepool.broker.core.jobs.stored_jobs import StoredJobs
+from tidepool.broker.core.schema import Inputs, LedgerRows, Table
 from tidepool.broker.ledger import cold
 from tidepool.broker.ledger.interface import LedgerDamaged
 from tidepool.broker.replication.storage import read_salvage, set_aside_in
@@ -45,7 +45,7 @@ class SetAside:
     def _named_by(self, path: Path) -> set[Namespace]:
         records = read_salvage(path).records
         named = set(map(Namespace.of_ledger_file, cold.files_in(records)))
-        whole = Snapshot(asyncio.run(cold.whole(records, self._read_cold_file)))
+        whole = LedgerRows(asyncio.run(cold.whole(records, self._read_cold_file)))
         for name, inputs in whole.rows(Table.INPUTS, Inputs):
             named.add(Namespace.of_inputs(name.partition("/")[0], inputs.bundle.digest, inputs.number))
         self._submissions[path] = set(StoredJobs(whole).numbers())

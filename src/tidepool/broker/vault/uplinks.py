@@ -9,7 +9,7 @@ from contextlib import AbstractAsyncContextManager, nullcontext, suppress
 from itertools import product
 from typing import NoReturn
 
-from tidepool.broker.core.uplinks import ASK_SECONDS, Shares, Way
+from tidepool.broker.core.placement.uplinks import ASK_SECONDS, Shares, Way
 from tidepool.files.wire import LARGE_BLOB_BYTES, UNPACED_BYTES
 from tidepool.model.errors import TidepoolError
 from tidepool.model.ids import CampusName

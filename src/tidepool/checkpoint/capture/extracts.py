@@ -12,14 +12,14 @@ from functools import partial
 from tidepool.checkpoint.capture.blocks import Blocks, Files, Readers
 from tidepool.checkpoint.capture.imprint import Formers
 from tidepool.checkpoint.capture.scan import data_blocks
-from tidepool.checkpoint.carried import FOLDERS, Extract
 from tidepool.checkpoint.errors import TooLarge
 from tidepool.checkpoint.restore.pinned import PinnedFiles
 from tidepool.checkpoint.tables.arrays import BLOCK, BLOCK_PAGES, Array, np, to_masks
 from tidepool.checkpoint.tables.entries import MAX_BLOCKS, Entry, Kind
+from tidepool.checkpoint.virtual_files import FOLDERS, Extract
 
 
-class CarriedScan:
+class VirtualFileScan:
     def __init__(self, readers: Readers, formers: Formers | None) -> None:
         self._readers, self._formers = readers, formers
         self._folders: dict[bytes, list[tuple[Entry, Blocks]]] = {}

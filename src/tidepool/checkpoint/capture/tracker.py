@@ -16,15 +16,14 @@ import msgspec
 from tidepool import linux
 from tidepool.checkpoint.capture import native, outlook
 from tidepool.checkpoint.capture.blocks import Blocks, Readers
-from tidepool.checkpoint.capture.extracts import CarriedScan
+from tidepool.checkpoint.capture.extracts import VirtualFileScan
 from tidepool.checkpoint.capture.head_start import HeadStart
 from tidepool.checkpoint.capture.held import MAX_THREADS, HeldPages, Holding, Limits
 from tidepool.checkpoint.capture.imprint import Formers, Imprint, KeptParts
 from tidepool.checkpoint.capture.mappings import Mappings
 from tidepool.checkpoint.capture.rot import RotWatch
 from tidepool.checkpoint.capture.scan import Scan, require_few
-from tidepool.checkpoint.capture.snapshot import Ancestor, Snapshot
-from tidepool.checkpoint.carried import Extract
+from tidepool.checkpoint.capture.sealed import Ancestor, SealedCapture
 from tidepool.checkpoint.disk.pages import write_all
 from tidepool.checkpoint.disk.room import full_disk_as_no_room
 from tidepool.checkpoint.errors import NoCopy, TooLarge
@@ -39,6 +38,7 @@ from tidepool.checkpoint.tables.manifest import (
     digest_of,
     place_keys,
 )
+from tidepool.checkpoint.virtual_files import Extract
 from tidepool.model.formats import Format
 from tidepool.model.ids import JobId
 from tidepool.model.job import Checkpoint
@@ -82,7 +82,7 @@ class Tracker:
         self.key, self.held, self.mappings = native.Key(), HeldPages(overflow), Mappings()
         self.parts, self.rot = KeptParts(), RotWatch()
         self.latest: _Latest | None = None
-        self.snapshots: WeakSet[Snapshot] = WeakSet()
+        self.snapshots: WeakSet[SealedCapture] = WeakSet()
         self.watch = spill.Watch()  # over the tables of `latest`
         self.outlook = outlook.Outlook(self.held)
         self.head_start: HeadStart | None = None
@@ -241,7 +241,7 @@ class Capture(ExitStack):
             self.callback(self._readers.stop)
             self.callback(tracker.mappings.turn)
             self._scan = Scan(self._readers, latest.formers if latest else None, tracker.mappings)
-            self._carried = CarriedScan(self._readers, latest.formers if latest else None)
+            self._carried = VirtualFileScan(self._readers, latest.formers if latest else None)
             self._scan.run(tracker.directory)
 
     @property
@@ -265,7 +265,7 @@ class Capture(ExitStack):
         with self._step():
             self._carried.run_over_copy(pinned)
 
-    def seal(self, epoch: int, number: int, extra: bytes = b"") -> tuple[Snapshot, Sealed]:
+    def seal(self, epoch: int, number: int, extra: bytes = b"") -> tuple[SealedCapture, Sealed]:
         """After the pause. The root covers `extra`. Raises `TooLarge`, or `BadCopy` if the disk failed it."""
         tracker = self._tracker
         with self._step():
@@ -293,7 +293,7 @@ class Capture(ExitStack):
             base = None if len(holding.used) * PAGE == manifest.page_bytes else self._base
             since = base.number if base else 0
             served = [each for each in ancestors if each.manifest.checkpoint.number >= since]
-            snapshot = Snapshot(imprint, holding, served, tracker.held, tracker.key)
+            snapshot = SealedCapture(imprint, holding, served, tracker.held, tracker.key)
             size, tracker.outlook.packing = snapshot.size(tracker.outlook.packing)
             changed = snapshot.changed_bytes(_find(ancestors, self._saved))
             stepped = snapshot.changed_bytes(ancestors[-1]) if len(ancestors) > 1 else changed

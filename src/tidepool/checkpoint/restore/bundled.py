@@ -5,7 +5,7 @@ from bisect import bisect_left, bisect_right
 from collections.abc import Iterator
 from itertools import accumulate
 
-from tidepool.checkpoint.carried import FOLDERS, Carried
+from tidepool.checkpoint.virtual_files import FOLDERS, VirtualFile
 from tidepool.files.blobs import BlobSource
 from tidepool.files.bundle import Kind
 from tidepool.files.items import read_items, span_reader
@@ -16,7 +16,7 @@ def unless_carried(path: bytes) -> bytes | None:
     return None if os.fsdecode(path.partition(b"/")[0]) in FOLDERS else path
 
 
-class BundledFiles(Carried):
+class BundledFiles(VirtualFile):
     def __init__(self, bundle: Bundle, source: BlobSource) -> None:
         carried = (item for item in read_items(bundle, source) if not unless_carried(item.path))
         self._read = span_reader(source)

@@ -9,12 +9,12 @@ from pathlib import Path
 import msgspec
 
 from tidepool.checkpoint import attributes
-from tidepool.checkpoint.carried import Pieces
 from tidepool.checkpoint.disk.pages import write_all
 from tidepool.checkpoint.restore.directory import build
 from tidepool.checkpoint.restore.pinned import ListedFiles
 from tidepool.checkpoint.tables.entries import Entry, Kind
 from tidepool.checkpoint.tables.manifest import Manifest
+from tidepool.checkpoint.virtual_files import Pieces
 
 
 class Hollow(ListedFiles):

@@ -6,14 +6,14 @@ import os
 from collections.abc import Callable, Iterator
 from contextlib import AbstractContextManager
 
-from tidepool.checkpoint.carried import FOLDERS, Carried, malformed
 from tidepool.checkpoint.disk.version import Reader
 from tidepool.checkpoint.tables.arrays import BLOCK, PAGE, Array, consecutive_runs, np
 from tidepool.checkpoint.tables.entries import Kind
 from tidepool.checkpoint.tables.manifest import Manifest
+from tidepool.checkpoint.virtual_files import FOLDERS, VirtualFile, malformed
 
 
-class ListedFiles(Carried):
+class ListedFiles(VirtualFile):
     def __init__(self, manifest: Manifest) -> None:
         self.manifest = manifest
         self.sizes: dict[str, int] = {}

@@ -1,7 +1,7 @@
 /*
  * Stopping a thread interrupts its system call, and CRIU would let the program see that. So the thread is parked:
  * its registers and signal mask go into a file, and it is made to call pause() with all signals blocked.
- * The agent takes over once CRIU has ended, after a failure too. See host/runtime/snapshot/calls.py.
+ * The agent takes over once CRIU has ended, after a failure too. See drivers/snapshot/calls.py.
  */
 #include <sched.h>
 #include <sys/socket.h>
@@ -129,7 +129,7 @@ static long time_asleep(int thread, long *sleeps)
 	return now > then ? (now - then) - (now - then) / CLOCK_SLEW : 0;
 }
 
-/* Those whose timeouts would begin anew, as in host/runtime/freezer/timeouts.py. Most of a futex's do not. */
+/* Those whose timeouts would begin anew, as in drivers/sandbox/freezer/timeouts.py. Most of a futex's do not. */
 static bool may_be_timed(int number, unsigned long arguments[2])
 {
 	return number == SYS_futex ? !(arguments[1] & 0x7f) : number >= 0 && number != SYS_wait4 && number != SYS_pause;
@@ -303,7 +303,7 @@ static bool may_be_in_vdso(const struct user_regs_struct *regs)
 	       (number == SYS_getrandom && regs->rax == regs->rsi);
 }
 
-/* Of a wait until a certain time, as in host/runtime/snapshot/spared_waits.py, and otherwise -1. */
+/* Of a wait until a certain time, as in drivers/snapshot/spared_waits.py, and otherwise -1. */
 static long time_to_deadline(int thread, const struct user_regs_struct *regs)
 {
 	int number = regs->orig_rax, command = regs->rsi & 0x7f;

@@ -1,4 +1,4 @@
-/* A regular file or a folder on a read-only mount is the host's. See host/runtime/snapshot/host_files.py. */
+/* A regular file or a folder on a read-only mount is the host's. See drivers/snapshot/host_files.py. */
 #include <sys/statvfs.h>
 #include "memfd.h"
 #include "tidepool/windows.h"

@@ -1,5 +1,5 @@
 /* Leaves the content of memory to the agent, which listens in the images' folder. pages_code.h has the code, and
- * host/runtime/snapshot/memory/wire.py the other end. */
+ * drivers/snapshot/memory/wire.py the other end. */
 #pragma once
 #include <stdbool.h>
 #include <stdint.h>

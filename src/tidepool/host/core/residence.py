@@ -8,11 +8,11 @@ directory cannot move while its job runs, so one that outgrows its memory costs 
   It may take more than its share. That can idle a slot, which costs less than a job that is stalled.
 """
 
+from tidepool.model.flavours import QEMU_MEMORY_BYTES
 from tidepool.model.fleet import Offer, least_room
 from tidepool.model.job import JobRecord
 from tidepool.model.spec import VM, JobSpec, Resources
 
-QEMU_MEMORY_BYTES = 512 << 20  # the most that it may use besides the guest's
 MOST_SLACK = 2  # times the footprint
 VM_OVERHEAD_BYTES = 384 << 20  # QEMU itself, and the first writes to the guest's disk
 

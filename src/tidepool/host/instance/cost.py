@@ -11,12 +11,12 @@ from math import inf
 
 from msgspec.structs import replace
 
-from tidepool.host.runtime import usage
-from tidepool.host.runtime.interface import Use
-from tidepool.host.runtime.looks import LookFolder, Looks
-from tidepool.host.tasks import in_thread
+from tidepool.drivers.interface import Use
+from tidepool.drivers.sandbox.guards import usage
+from tidepool.drivers.sandbox.looks import LookFolder, Looks
 from tidepool.model.job import SaveCost
 from tidepool.model.spec import JobSpec
+from tidepool.tasks import in_thread
 
 LONGEST_START_SECONDS = 600.0
 SHORTEST_POLL_SECONDS = 0.05

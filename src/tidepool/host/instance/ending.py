@@ -5,15 +5,15 @@ import logging
 from contextlib import AsyncExitStack
 from functools import partial
 
+from tidepool.drivers.sandbox.shown import is_given, place_of
 from tidepool.files.pack import Packed
 from tidepool.files.results import missing_results, pack_results
 from tidepool.host.core import effects, events
 from tidepool.host.instance.workplace import Workplace
-from tidepool.host.retry import with_retries
-from tidepool.host.runtime.shown import is_given, place_of
-from tidepool.host.tasks import in_thread
+from tidepool.host.servers.retry import with_retries
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.job import Cause, Ending, Outcome, Output, ResultsReceipt
+from tidepool.tasks import in_thread
 
 log = logging.getLogger(__name__)
 

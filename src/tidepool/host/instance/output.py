@@ -11,16 +11,16 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
+from tidepool.drivers.interface import OutputPositions
+from tidepool.drivers.sandbox import spool_file
 from tidepool.host.instance.uploads import Uploads
-from tidepool.host.retry import with_retries
-from tidepool.host.runtime import spool_file
-from tidepool.host.runtime.interface import OutputPositions
-from tidepool.host.tasks import in_thread
-from tidepool.host.vault import VaultClient
+from tidepool.host.servers.retry import with_retries
+from tidepool.host.servers.vault import VaultClient
 from tidepool.model.host_messages import MAX_TAIL_BYTES
 from tidepool.model.ids import JobId
 from tidepool.model.job import Output, SegmentReceipt, Stream, beyond
 from tidepool.net.pacer import Pacer
+from tidepool.tasks import in_thread
 
 
 class Spool:

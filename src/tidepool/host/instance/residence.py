@@ -3,12 +3,12 @@
 import asyncio
 import time
 
+from tidepool.drivers.interface import Launch
+from tidepool.drivers.sandbox.guards.host_memory import OUT_OF_MEMORY
 from tidepool.host.core import events
 from tidepool.host.core.residence import footprint_of, most_room
 from tidepool.host.instance.cost import CostMeter
 from tidepool.host.instance.workplace import Workplace
-from tidepool.host.runtime.host_memory import OUT_OF_MEMORY
-from tidepool.host.runtime.interface import Launch
 from tidepool.model.job import Cause, Outcome
 
 # A job that writes more than both, beyond what it keeps, rewrites much. The rate is 86 GB a day.

@@ -8,13 +8,13 @@ from pathlib import Path
 from tidepool.checkpoint import extra
 from tidepool.checkpoint.capture.tracker import Tracker
 from tidepool.checkpoint.restore.pinned import PinnedFiles
+from tidepool.drivers.snapshot.plan import make_state
 from tidepool.host.core import events
 from tidepool.host.instance.workplace import Workplace
-from tidepool.host.runtime.snapshot.plan import make_state
-from tidepool.host.tasks import in_thread
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.job import Checkpoint
 from tidepool.model.platforms import Platform
+from tidepool.tasks import in_thread
 
 QUICK_SECONDS = 2.0
 

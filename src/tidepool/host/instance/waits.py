@@ -7,7 +7,7 @@ from contextlib import contextmanager
 from tidepool import process_tree
 from tidepool.host.core import events
 from tidepool.host.instance.workplace import Workplace
-from tidepool.host.tasks import in_thread
+from tidepool.tasks import in_thread
 
 LOOK_SECONDS = 0.25
 IDLE_SHARE = 0.1  # of a core

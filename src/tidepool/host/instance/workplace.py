@@ -6,23 +6,24 @@ from contextlib import AsyncExitStack
 from dataclasses import dataclass
 from pathlib import Path
 
-from tidepool.checkpoint.carried import Carried
-from tidepool.host import memory_folders
+from tidepool.checkpoint.virtual_files import VirtualFile
+from tidepool.drivers.interface import Launch, Runtime, Use
+from tidepool.drivers.sandbox import memory_folders
+from tidepool.drivers.sandbox.guards.space import Space
+from tidepool.drivers.sandbox.looks import LookFolder
 from tidepool.host.core import events
-from tidepool.host.inputs import Inputs, Mounts
+from tidepool.host.inputs.cache import Inputs, Mounts
 from tidepool.host.instance.output import Spool
 from tidepool.host.instance.uploads import Uploads
 from tidepool.host.mishaps import Mishaps
-from tidepool.host.runtime.interface import Launch, Runtime, Use
-from tidepool.host.runtime.looks import LookFolder
-from tidepool.host.runtime.space import Space
+from tidepool.host.servers.vault import VaultClient
 from tidepool.host.store_adapter import StoreAdapter
-from tidepool.host.tasks import Spawn, Tell, in_thread
-from tidepool.host.vault import VaultClient
+from tidepool.host.tasks import Spawn, Tell
 from tidepool.model.host_messages import Prepare
 from tidepool.model.ids import Ticket, task_of
 from tidepool.model.job import ResourceUse, Stream
 from tidepool.model.spec import VM
+from tidepool.tasks import in_thread
 
 
 @dataclass(frozen=True)
@@ -65,7 +66,7 @@ class Workplace:
         self.mounts = Mounts(None, {})
         self._checked_reads = ""
         self.borrowed = AsyncExitStack()  # given back when the instance is removed
-        self.carried: Carried | None = None
+        self.carried: VirtualFile | None = None
         self.restoring = AsyncExitStack()  # keeps that readable
         self.borrowed.push_async_exit(self.restoring)
 

@@ -10,7 +10,7 @@ from collections.abc import AsyncIterator, Callable
 from contextlib import asynccontextmanager
 from pathlib import Path
 
-from tidepool.host.tasks import in_thread
+from tidepool.tasks import in_thread
 
 log = logging.getLogger(__name__)
 

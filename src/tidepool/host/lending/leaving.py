@@ -6,8 +6,8 @@ from contextlib import suppress
 from pathlib import Path
 
 from tidepool.checkpoint.tree import remove_tree
+from tidepool.drivers.sandbox import memory_folders
 from tidepool.durable import make_directory
-from tidepool.host import memory_folders
 from tidepool.host.lending import wish
 from tidepool.host.lending.status import STATUS_FILE
 from tidepool.node.folder import Layout

@@ -12,7 +12,8 @@ from tidepool.host.core import events
 from tidepool.host.core.idleness import UNMEASURED, Idleness, Look
 from tidepool.host.lending.idle_command import IdleCommand
 from tidepool.host.lending.senses import Senses
-from tidepool.host.tasks import Tell, in_thread
+from tidepool.host.tasks import Tell
+from tidepool.tasks import in_thread
 
 log = logging.getLogger(__name__)
 

@@ -8,7 +8,7 @@ import weakref
 from contextlib import suppress
 
 from tidepool import process_tree
-from tidepool.host.runtime import perf_events
+from tidepool.drivers.sandbox.guards import perf_events
 
 _PARENT, _CHILDRENS_FAULTS, _IGNORED = 1, 8, 30
 _TIMES = slice(11, 15)

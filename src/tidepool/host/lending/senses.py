@@ -7,8 +7,9 @@ from pathlib import Path
 from typing import NamedTuple
 
 from tidepool import process_tree
+from tidepool.drivers.sandbox import cgroups
+from tidepool.drivers.sandbox.guards import usage
 from tidepool.host.lending.lost_counts import LostCounts
-from tidepool.host.runtime import cgroups, usage
 
 LOGIND_SECONDS = 2.0
 MUCH_A_TICK = 100 << 10  # bytes written, which may keep the kernel's threads busy

@@ -8,14 +8,15 @@ from collections.abc import Callable
 from pathlib import Path
 
 from tidepool import process_tree
+from tidepool.drivers.sandbox.guards import usage
 from tidepool.host.core import events
 from tidepool.host.core.wear import Diary
 from tidepool.host.lending.lost_counts import LostCounts
 from tidepool.host.lending.senses import written_by_all
-from tidepool.host.memory import recall
-from tidepool.host.runtime import usage
-from tidepool.host.tasks import Tell, in_thread
+from tidepool.host.servers.memory import recall
+from tidepool.host.tasks import Tell
 from tidepool.node.checked_file import write_checked
+from tidepool.tasks import in_thread
 
 log = logging.getLogger(__name__)
 

@@ -9,7 +9,7 @@ from contextlib import suppress
 from itertools import islice
 from pathlib import Path
 
-from tidepool.host.runtime.folders import walk
+from tidepool.drivers.sandbox.folders import walk
 
 HEAD_BYTES = 1 << 14
 MAX_FILES = 2000

@@ -17,6 +17,11 @@ from tidepool.checkpoint.exchange import keep
 from tidepool.checkpoint.restore.pinned import PinnedFiles
 from tidepool.checkpoint.store import CopyStore
 from tidepool.checkpoint.tree import remove_tree
+from tidepool.drivers.interface import Declined, Launch, OutputPositions, Runtime, SafePoint, Sandbox
+from tidepool.drivers.sandbox.guards.host_disk import HostDisk
+from tidepool.drivers.sandbox.shown import is_given
+from tidepool.drivers.sandbox.software_links import laid_entries, lay_links
+from tidepool.drivers.snapshot.plan import make_state
 from tidepool.files.bundle import Entry, Kind, read_index
 from tidepool.files.pack import Packed
 from tidepool.files.results import pack_results
@@ -24,16 +29,11 @@ from tidepool.files.unpack import unpack
 from tidepool.host.core.residence import most_room
 from tidepool.host.instance.cost import CostMeter
 from tidepool.host.instance.saving import capture_of
-from tidepool.host.runtime.host_disk import HostDisk
-from tidepool.host.runtime.interface import Declined, Launch, OutputPositions, Runtime, SafePoint, Sandbox
-from tidepool.host.runtime.shown import is_given
-from tidepool.host.runtime.snapshot.plan import make_state
-from tidepool.host.runtime.software_links import laid_entries, lay_links
-from tidepool.host.tasks import in_thread
 from tidepool.local.check import logs
 from tidepool.model.job import Outcome, SaveCost
 from tidepool.model.job_paths import WORK
 from tidepool.model.spec import VM, JobSpec
+from tidepool.tasks import in_thread
 
 JOB = "1"
 RETRY_SECONDS = 0.1  # after a declined snapshot

@@ -19,15 +19,14 @@ from tidepool.client.containers import packed_container
 from tidepool.client.drives import drives_of
 from tidepool.client.inputs import container_named, data_sources, input_sources
 from tidepool.client.job_file import JobFile
+from tidepool.drivers.exit.runtime import ProcessRuntime
+from tidepool.drivers.sandbox import memory_folders
+from tidepool.drivers.sandbox.bubblewrap import give_to_jobs
+from tidepool.drivers.snapshot.runtime import SnapshotRuntime
+from tidepool.drivers.vm.runtime import VmRuntime
 from tidepool.files.environments import packed_software
 from tidepool.files.pack import pack_inputs
 from tidepool.files.unpack import unpack
-from tidepool.host import memory_folders
-from tidepool.host.runtime.bubblewrap import give_to_jobs
-from tidepool.host.runtime.process import ProcessRuntime
-from tidepool.host.runtime.snapshot.runtime import SnapshotRuntime
-from tidepool.host.runtime.vm.runtime import VmRuntime
-from tidepool.host.tasks import in_thread
 from tidepool.local.check import verdict
 from tidepool.local.check.comparison import Comparison, compare
 from tidepool.local.check.runs import JOB, MOST_RESTORES, Run, Runner, Subject
@@ -37,6 +36,7 @@ from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.spec import DATA_ENTRY, VM, JobSpec
 from tidepool.model.units import counted, format_duration, format_size
 from tidepool.node.folder import writing_in
+from tidepool.tasks import in_thread
 
 STAGES = 10  # of a job that ends in time, each of which gets a restore
 Say = Callable[[str, str], None]  # a label, and what has just been measured

@@ -45,33 +45,33 @@ class Candidates:
         self, job: Job, holders: list[Host], patience: float, no_better: Callable[[Host], bool] | None = None
     ) -> bool:
         """Pick a host and book its slot. On another campus, the copy must get there within `patience`."""
-        if host := job.run.berth or self._pick(job, holders, patience, no_better):
-            job.run.berth = None
+        if host := job.run.move_target or self._pick(job, holders, patience, no_better):
+            job.run.move_target = None
             self._book(job, host, holders)
             return True
         return self._begin_beside_copies(job, holders, no_better)
 
-    def book_berth(
+    def book_move_target(
         self, job: Job, holders: list[Host], patience: float, no_better: Callable[[Host], bool]
     ) -> bool:
         """As `begin`, for a job whose checkpoint is yet to be made."""
-        job.run.berth = self._pick(job, holders, patience, no_better)
-        if job.run.berth:
-            self._book_slot(job, job.run.berth, holders)
-        return job.run.berth is not None
+        job.run.move_target = self._pick(job, holders, patience, no_better)
+        if job.run.move_target:
+            self._book_slot(job, job.run.move_target, holders)
+        return job.run.move_target is not None
 
-    def give_up_berth(self, job: Job) -> None:
-        if berth := job.run.berth:
-            job.run.berth = None
-            self._state.unbook(berth, job.id)
+    def give_up_move_target(self, job: Job) -> None:
+        if target := job.run.move_target:
+            job.run.move_target = None
+            self._state.unbook(target, job.id)
             self._state.mark(job)
 
-    def free_a_berth_for(self, restore: Job) -> None:
+    def free_a_move_target_for(self, restore: Job) -> None:
         """A job that stands still goes before one that only wants to move."""
         for job in self._state.jobs.values():
-            berth = job.run.berth
-            if berth and berth.local and restore.could_run_on(berth):
-                self.give_up_berth(job)
+            target = job.run.move_target
+            if target and target.local and restore.could_run_on(target):
+                self.give_up_move_target(job)
                 return
 
     def advance(self, job: Job, holders: list[Host]) -> tuple[Host, InstanceReport] | None:

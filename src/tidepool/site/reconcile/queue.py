@@ -11,9 +11,9 @@ from tidepool.model.site_messages import MOST_MISFITS
 from tidepool.site.fleet import Host
 from tidepool.site.job import Job
 from tidepool.site.placement.scoring import labs_for
-from tidepool.site.reconcile.earmarks import Earmarks
-from tidepool.site.reconcile.far_earmarks import gather_afar
+from tidepool.site.reconcile.far_reservations import gather_afar
 from tidepool.site.reconcile.moves import Move
+from tidepool.site.reconcile.reservations import Reservations
 from tidepool.site.state import CampusState
 
 MEMORY_A_CORE = 2 << 30
@@ -39,7 +39,7 @@ class SlotQueue:
         self._expected: dict[Job, float] = {}  # whose restores cannot begin yet, and since when
         self.crossing: set[Job] = set()  # restores that have chosen a slot on another campus
         self.misfits: dict[Job, None] = {}  # new jobs that stay until room has been made
-        self.earmarks = Earmarks(state)
+        self.reservations = Reservations(state)
         self._offered_all_at = -inf
 
     @property
@@ -140,7 +140,7 @@ class SlotQueue:
 
     def _release(self, job: Job) -> None:
         job.run.kept_afar = []
-        self.earmarks.release(job.id)
+        self.reservations.release(job.id)
 
     def promise_slot(self, job: Job) -> None:
         """It goes first, or another would take the slot and yet another job would be sent away."""
@@ -164,10 +164,10 @@ class SlotQueue:
         )
         last_closing = state.fleet.last_closing
         movers = [job for job, mover in self._movers.items() if mover.open_past < last_closing]
-        with self.earmarks.afresh():
+        with self.reservations.afresh():
             first = dict.fromkeys([*restores, *crossing])
             self._offer(first, reconcile)
-            self.earmarks.keep_for_guests()
+            self.reservations.keep_for_guests()
             self._offer((job for job in (*movers, *new) if job not in first), reconcile)
 
     def _ranked(self) -> list[Job]:
@@ -195,7 +195,7 @@ class SlotQueue:
             reconcile(job)
             waiter = self._waiters.get(job) or self._movers.get(job)
             if waiter and waiter.claims_slot and (job.is_restore or job in self.misfits):
-                self.earmarks.keep(job, state.clock.now - waiter.since, waiter.open_past)
+                self.reservations.keep(job, state.clock.now - waiter.since, waiter.open_past)
 
     def restores(self) -> list[Job]:
         """Those that will take a slot when one comes free, the most urgent first."""

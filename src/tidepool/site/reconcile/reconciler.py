@@ -80,7 +80,7 @@ class Reconciler:
 
     def forget(self, job: Job) -> None:
         self._restoring.enter(job, RunPhase.IDLE)
-        self.queue.earmarks.clear_for_snapshot(job.id, None)
+        self.queue.reservations.clear_for_snapshot(job.id, None)
         for part in (
             self._results,
             self.exports,
@@ -96,7 +96,7 @@ class Reconciler:
         self._candidates.discard_strays(job)
         self._results.step(job, runner)
         is_cramped = runner is not None and lacks_disk_to_capture(job, runner)
-        self.queue.earmarks.clear_for_snapshot(job.id, runner if is_cramped else None)
+        self.queue.reservations.clear_for_snapshot(job.id, runner if is_cramped else None)
         if record.runner and runner:
             self._running.step(job, record.runner, runner)
         elif record.state is JobState.HELD or record.state in FINAL_STATES or record.awaits_turn:
@@ -141,6 +141,6 @@ class Reconciler:
             (job.id not in host.holdings and host.name in record.possible_holders)
             or (shipment is not None and shipment.rate > 0)
             or job.is_prepared_on(host)
-            or host is job.run.berth
+            or host is job.run.move_target
             or (record.trial is not None and record.trial.host == host.name)
         )

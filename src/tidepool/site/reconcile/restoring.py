@@ -52,13 +52,15 @@ class Restoring:
         """Returns the move if it can go ahead. A slot is booked first, or a new job would take it."""
         state, run, saved = self._state, job.run, job.record.checkpoint
         run.least_disk = move.least_disk if move else 0
-        if run.berth and not (move and run.berth.takes_more and not move.no_better(run.berth)):
-            self._candidates.give_up_berth(job)
-        if move and not (run.berth or run.candidate or run.leaves_for):
+        if run.move_target and not (
+            move and run.move_target.takes_more and not move.no_better(run.move_target)
+        ):
+            self._candidates.give_up_move_target(job)
+        if move and not (run.move_target or run.candidate or run.leaves_for):
             holders = state.holders(job, saved) if saved else []
             patience = self._queue.patience_of(job, move)
             has_hope = run.kept_afar or state.fleet.last_closing > move.open_past
-            if not (has_hope and self._candidates.book_berth(job, holders, patience, move.no_better)):
+            if not (has_hope and self._candidates.book_move_target(job, holders, patience, move.no_better)):
                 self._queue.join_movers(job, move)
                 return None
         self._queue.leave_movers(job)
@@ -114,7 +116,7 @@ class Restoring:
     def _wait(self, job: Job, is_dead: bool) -> None:
         state, tuning = self._state, self._state.tuning
         if job.is_restore and not self._queue.has(job):
-            self._candidates.free_a_berth_for(job)
+            self._candidates.free_a_move_target_for(job)
             job.run.reserved = ()  # a restore that must wait goes before the queue
         since, has_failed = self._queue.join(job), state.health.last_failure(job) is not None
         state.clock.again_in(tuning.recheck_seconds)  # a host may become fit without freeing a slot

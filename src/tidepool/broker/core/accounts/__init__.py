@@ -1,0 +1,1 @@
+"""Who may use the pool, as a user or a node, and how much each has used."""

@@ -1,0 +1,71 @@
+"""What users' tokens and join tokens have in common: an id, an issuer and perhaps an end.
+
+The ledger holds only a token's hash. One from 0.4.0 has no row here, and never expires.
+"""
+
+from datetime import UTC, datetime
+
+from blake3 import blake3
+from msgspec.structs import replace
+
+from tidepool.broker.core.accounts.audit import Audit
+from tidepool.broker.core.outbox import Outbox
+from tidepool.broker.core.schema import Issued, LedgerRows, Table
+from tidepool.broker.core.settings import Clock
+from tidepool.model.access import Act, TokenView
+from tidepool.model.errors import Code, TidepoolError
+from tidepool.model.ids import TOKEN_ID_CHARACTERS, TokenId, UserName
+
+
+def hash_token(token: str) -> str:
+    return blake3(token.encode(errors="backslashreplace")).hexdigest()
+
+
+def id_of(digest: str) -> TokenId:
+    return digest[:TOKEN_ID_CHARACTERS]
+
+
+class Tokens:
+    def __init__(self, snapshot: LedgerRows, outbox: Outbox, audit: Audit, clock: Clock) -> None:
+        self._outbox = outbox
+        self._audit = audit
+        self._clock = clock
+        self._issued = dict(snapshot.rows(Table.ISSUED, Issued))
+
+    def issue(self, digest: str, expires_in: float | None, detail: str = "", user: UserName = "") -> None:
+        now = self._clock.wall
+        end = None if expires_in is None else now + expires_in
+        self._issued[digest] = Issued(now, self._audit.actor, end)
+        self._outbox.put(Table.ISSUED.key(digest), self._issued[digest])
+        lifetime = "never expires" if end is None else f"expires {_date(end)}"
+        self._audit.record(Act.TOKEN_ISSUE, id_of(digest), ", ".join(filter(None, (detail, lifetime))), user)
+
+    def forget(self, digest: str) -> None:
+        if self._issued.pop(digest, None):
+            self._outbox.delete(Table.ISSUED.key(digest))
+
+    def end_of(self, digest: str) -> float | None:
+        return issued.expires_at if (issued := self._issued.get(digest)) else None
+
+    def has_expired(self, digest: str) -> bool:
+        """Nothing is deleted for it, so a leader whose clock is fast does no lasting harm."""
+        return (end := self.end_of(digest)) is not None and self._clock.wall >= end
+
+    def refuse_if_expired(self, digest: str, what: str) -> None:
+        if self.has_expired(digest):
+            raise TidepoolError(
+                Code.UNAUTHENTICATED,
+                f"{what} expired on {_date(self.end_of(digest) or 0)}. Ask an administrator for a new one.",
+            )
+
+    def dated(self, digest: str, view: TokenView) -> TokenView:
+        if (issued := self._issued.get(digest)) is None:
+            return view
+        state = "expired" if self.has_expired(digest) else view.state
+        return replace(
+            view, issued_at=issued.at, issued_by=issued.by, expires_at=issued.expires_at, state=state
+        )
+
+
+def _date(wall: float) -> str:
+    return f"{datetime.fromtimestamp(wall, UTC):%Y-%m-%d %H:%M} UTC"

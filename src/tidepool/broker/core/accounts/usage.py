@@ -1,0 +1,189 @@
+"""Adds up, by month, the time that users' jobs ran and the time that labs lent.
+
+It keeps count of what runs and what is lent, and once a second charges those counts, with a
+correction for each job that began or ended in that second. So its cost follows the
+number of labs and users, not of hosts or jobs. The totals are stored once a minute. In between, one
+record, the tab, holds what has been added, so that a new leader carries on from there.
+"""
+
+from collections import Counter, defaultdict
+from collections.abc import Iterable
+from datetime import UTC, datetime
+from operator import add
+from typing import NamedTuple, TypeAlias
+
+from tidepool.broker.core.accounts.users import Accounts
+from tidepool.broker.core.jobs.records import Jobs
+from tidepool.broker.core.outbox import Outbox
+from tidepool.broker.core.placement.directory import Directory, tally
+from tidepool.broker.core.placement.placed import placed_jobs
+from tidepool.broker.core.schema import ONLY, Account, LedgerRows, Table
+from tidepool.broker.core.settings import Clock
+from tidepool.model.ids import CampusName, JobId, LabName, UserName, task_of
+from tidepool.model.job import JobRecord, JobState
+from tidepool.model.upkeep import CampusUsage, GroupUsage, LabUsage, Usage, UserUsage
+
+CHARGE_SECONDS = 1.0
+LONGEST_CHARGE_SECONDS = 5.0  # a leader that was paused does not know what ran meanwhile
+STORE_SECONDS = 60.0
+IDLE_TAB_SECONDS = 5.0  # between writes of the tab while no job runs
+FRESH_SECONDS = 2.0  # of a report, so that watchers cannot cause more writes than this allows
+
+SLASH = "\x1f"  # in a group's name, as a key's parts are joined by the real one
+USER, GROUP, LAB = "user", "group", "lab"
+Totals: TypeAlias = dict[tuple[str, ...], list[float]]  # by month, kind, name and the campus
+
+
+_Tab: TypeAlias = list[tuple[tuple[str, ...], list[float]]]
+
+
+class _Load(NamedTuple):
+    user: UserName
+    campus: CampusName
+    lab: LabName
+    cores: int
+
+
+class Meter:
+    def __init__(
+        self,
+        snapshot: LedgerRows,
+        outbox: Outbox,
+        accounts: Accounts,
+        jobs: Jobs,
+        directory: Directory,
+        clock: Clock,
+    ) -> None:
+        self._outbox = outbox
+        self._accounts = accounts
+        self._jobs = jobs
+        self._directory = directory
+        self._clock = clock
+        rows = snapshot.rows(Table.USAGE, list[float])
+        self._stored: Totals = {tuple(name.split("/")): seconds for name, seconds in rows}
+        self._unstored: Totals = dict(snapshot.row(Table.TAB, ONLY, _Tab) or ())
+        self._charged_at = self._stored_at = self._tab_at = clock.now
+        self._has_inherited = bool(self._unstored)
+        self._running: dict[JobId, _Load] = {}
+        self._user_jobs: Counter[tuple[UserName, CampusName]] = Counter()
+        self._user_cores: Counter[tuple[UserName, CampusName]] = Counter()
+        self._lab_jobs: Counter[LabName] = Counter()
+        self._corrections: defaultdict[_Load, float] = defaultdict(float)  # seconds, at the next charge
+        for _, record in placed_jobs(jobs):
+            self._follow(record.id, record)
+
+    def follow(self, changed: Iterable[JobId]) -> None:
+        for job in sorted(changed):
+            found = (each[job] for each in self._jobs.on_campus.values() if job in each)
+            family = next(found, None)
+            self._follow(job, self._jobs.record(family, task_of(job)) if family else None)
+
+    def tick(self) -> None:
+        if self._clock.now >= self._charged_at + CHARGE_SECONDS:
+            self._charge()
+            if self._unstored and (self._running or self._clock.now >= self._tab_at + IDLE_TAB_SECONDS):
+                self._outbox.boundary()
+                self._outbox.put(Table.TAB.key(ONLY), list(self._unstored.items()))
+                self._tab_at = self._clock.now
+        if self._clock.now >= self._stored_at + STORE_SECONDS:
+            self._store()
+
+    def report(self, asker: Account, first: str | None, last: str | None) -> Usage:
+        """Of those months and the ones between. It shows only what is stored."""
+        if self._has_inherited or self._clock.now >= self._stored_at + FRESH_SECONDS:
+            self._store()
+        sums: Totals = {}
+        for (month, kind, name, campus), seconds in self._stored.items():
+            name = name.replace(SLASH, "/")
+            is_shown = kind == LAB or asker.admin or name == (asker.group if kind == GROUP else asker.name)
+            if is_shown and (first or month) <= month <= (last or month):
+                _add(sums, (kind, name, campus), seconds)
+        rows = sorted(sums.items())
+        labs = tuple(
+            LabUsage(name, campus, *seconds) for (kind, name, campus), seconds in rows if kind == LAB
+        )
+        users = [UserUsage(name, campus, *seconds) for (kind, name, campus), seconds in rows if kind == USER]
+        groups = [GroupUsage(name, campus, *each) for (kind, name, campus), each in rows if kind == GROUP]
+        groups += _in_no_group(users, groups) if asker.admin else ()
+        months = tuple(sorted({key[0] for key in self._stored}))
+        return Usage(months, tuple(users), _by_campus(labs), labs, tuple(groups))
+
+    def _follow(self, job: JobId, record: JobRecord | None) -> None:
+        if old := self._running.pop(job, None):
+            self._count(old, -1)
+        if record and record.runner and record.state in (JobState.RUNNING, JobState.FINISHING):
+            host = self._directory.lines[record.runner.host]
+            self._running[job] = _Load(record.user, host.campus, host.lab, record.needs.cores)
+            self._count(self._running[job], +1)
+
+    def _count(self, load: _Load, change: int) -> None:
+        tally(self._user_jobs, (load.user, load.campus), change)
+        tally(self._user_cores, (load.user, load.campus), change * load.cores)
+        tally(self._lab_jobs, load.lab, change)
+        self._corrections[load] -= change * self._uncharged()
+
+    def _uncharged(self) -> float:
+        return min(self._clock.now - self._charged_at, LONGEST_CHARGE_SECONDS)
+
+    def _charge(self) -> None:
+        """Nothing is known of a campus that no controller serves, so nothing is charged for it."""
+        seconds = self._uncharged()
+        self._charged_at = self._clock.now
+        month = month_of(self._clock.wall)
+        for (user, campus), jobs in self._user_jobs.items():
+            if campus in self._outbox.routes:
+                cores = self._user_cores[user, campus]
+                self._charge_user(month, user, campus, [jobs * seconds, cores * seconds])
+        for campus in self._outbox.routes:
+            hosts = self._directory.campuses[campus]
+            for lab in sorted(hosts.labs):
+                counts = hosts.lent_hosts[lab], hosts.lent_slots[lab], self._lab_jobs[lab]
+                if any(counts):
+                    _add(self._unstored, (month, LAB, lab, campus), [count * seconds for count in counts])
+        for (user, campus, lab, cores), more in self._corrections.items():
+            if more and campus in self._outbox.routes:
+                self._charge_user(month, user, campus, [more, cores * more])
+                _add(self._unstored, (month, LAB, lab, campus), [0.0, 0.0, more])
+        self._corrections.clear()
+
+    def _charge_user(self, month: str, user: UserName, campus: CampusName, seconds: list[float]) -> None:
+        _add(self._unstored, (month, USER, user, campus), seconds)
+        if group := self._accounts.get(user).group:
+            _add(self._unstored, (month, GROUP, group.replace("/", SLASH), campus), seconds)
+
+    def _store(self) -> None:
+        """In one batch with the tab's removal, or a new leader would count something twice."""
+        if self._unstored:
+            self._outbox.cut()
+            self._outbox.delete(Table.TAB.key(ONLY))
+        for key, seconds in self._unstored.items():
+            _add(self._stored, key, seconds)
+            self._outbox.put(Table.USAGE.key("/".join(key)), self._stored[key])
+        self._unstored, self._stored_at, self._has_inherited = {}, self._clock.now, False
+
+
+def month_of(wall: float) -> str:
+    return f"{datetime.fromtimestamp(wall, UTC):%Y-%m}"
+
+
+def _add(totals: Totals, key: tuple[str, ...], seconds: list[float]) -> None:
+    before = totals.get(key)
+    totals[key] = list(map(add, before, seconds)) if before else seconds
+
+
+def _in_no_group(users: list[UserUsage], groups: list[GroupUsage]) -> list[GroupUsage]:
+    """As what is left, so that the two tables add up to the same, also for months that knew no groups."""
+    sums: Totals = {}
+    for sign, rows in ((1, users), (-1, groups)):
+        for row in rows:
+            _add(sums, (row.campus,), [sign * row.slot_seconds, sign * row.core_seconds])
+    return [
+        GroupUsage("", campus, *seconds) for (campus,), seconds in sorted(sums.items()) if seconds[0] > 0.01
+    ]
+
+
+def _by_campus(labs: Iterable[LabUsage]) -> tuple[CampusUsage, ...]:
+    sums: Totals = {}
+    for lab in labs:
+        _add(sums, (lab.campus,), [lab.lent_slot_seconds, lab.used_slot_seconds])
+    return tuple(CampusUsage(campus, *seconds) for (campus,), seconds in sorted(sums.items()))

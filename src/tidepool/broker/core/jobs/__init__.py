@@ -1,0 +1,1 @@
+"""A job's record, from its admission to its removal."""

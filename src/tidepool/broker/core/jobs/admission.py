@@ -1,0 +1,397 @@
+"""Takes new jobs in, or refuses them with a reason (P4). A refusal changes nothing."""
+
+from collections import Counter
+from collections.abc import Collection, Iterator
+from contextlib import contextmanager
+from itertools import filterfalse, islice
+
+import msgspec
+from msgspec.structs import replace
+
+from tidepool.broker.core.accounts.storage import Storage
+from tidepool.broker.core.accounts.users import Accounts
+from tidepool.broker.core.jobs.campuses import confined
+from tidepool.broker.core.jobs.dependencies import Dependencies
+from tidepool.broker.core.jobs.exports import Exports
+from tidepool.broker.core.jobs.family import Family, to_bitmap
+from tidepool.broker.core.jobs.mending import Runs
+from tidepool.broker.core.jobs.old_inputs import without_folders
+from tidepool.broker.core.jobs.parents import UNSUCCESSFUL
+from tidepool.broker.core.jobs.records import Jobs
+from tidepool.broker.core.outbox import Outbox
+from tidepool.broker.core.placement.directory import Demand, Directory
+from tidepool.broker.core.schema import Submission
+from tidepool.broker.core.settings import Clock, Settings
+from tidepool.model import limits
+from tidepool.model.campuses import allows
+from tidepool.model.errors import Code, TidepoolError
+from tidepool.model.flavours import Flavour, choose_flavour
+from tidepool.model.fleet import HostState, Offer
+from tidepool.model.ids import JobId, UserName, task_of
+from tidepool.model.job import JobRecord, JobState
+from tidepool.model.spec import CONTENTS, NO_CONTAINER, SNAPSHOTS, VM, Bundle, JobSpec
+from tidepool.model.units import format_size
+from tidepool.model.views import RerunRequest, SubmitRequest, Submitted
+from tidepool.policy.fair_share import FairQueue
+
+MAX_SUBMISSION_BYTES = 480 << 10  # what one step may write. It holds about 5,000 checkpoints.
+MAX_RERUNS = 10_000  # of one submission, whose record lists them
+
+
+def why_too_much(demand: Demand, offers: Collection[Offer]) -> str:
+    """Names the limit if no host offers enough. A pool that has seen no offer yet rules nothing out."""
+    if not offers or any(demand.met_by(offer) for offer in offers):
+        return ""
+    suited = [offer.total for offer in offers if demand.suited_by(offer)]
+    if not suited:
+        return _why_unsuited(demand, offers)
+    needs = demand.needs
+    for what, asked, most, show in (
+        ("memory", needs.memory, max(total.memory for total in suited), format_size),
+        ("disk", needs.disk, max(total.disk for total in suited), format_size),
+        ("cores", needs.cores, max(total.cores for total in suited), str),
+    ):
+        if asked > most:
+            return (
+                f"the job asks for {what} = {show(asked)}, and no suitable host offers more than {show(most)}"
+            )
+    if needs.disk + demand.data_disk > (most := max(total.disk for total in suited)):
+        return (
+            f"its data takes {format_size(demand.data_disk)} of a host's disk, packed and unpacked, besides "
+            f"disk = {format_size(needs.disk)}, and no suitable host offers more than {format_size(most)}"
+        )
+    return (
+        f"no host offers {format_size(needs.memory)} of memory, {format_size(needs.disk)} of disk "
+        f"and {needs.cores} cores together"
+    )
+
+
+def _why_unsuited(demand: Demand, offers: Collection[Offer]) -> str:
+    if not any(demand.architecture == offer.architecture for offer in offers):
+        return f"no host has the architecture {demand.architecture}"
+    if not any(demand.runtime in offer.runtimes for offer in offers):
+        return f"no host has the runtime {demand.runtime}"
+    if demand.flavour and not any(demand.flavour in offer.flavours for offer in offers):
+        return f"no host has virtual machines of the flavour {demand.flavour}"
+    for feature in demand.features:
+        if not any(offer.has((feature,)) for offer in offers):
+            if feature == SNAPSHOTS:
+                return 'no host can take snapshots. Run `tidepool doctor` on one, or set checkpoint = "files"'
+            return f"no host, with its site controller, is of a release that knows `{feature}`"
+    for label in demand.labels:
+        if not any(label in offer.labels for offer in offers):
+            return f"no host has the label {label}"
+    return f"no host has {', '.join((demand.architecture, demand.runtime, *demand.labels))} together"
+
+
+def require_offered(demand: Demand, directory: Directory) -> None:
+    if why := why_too_much(demand, directory.offers_on(demand.campuses)):
+        where = f" on {' or '.join(demand.campuses)}" if demand.campuses else ""
+        raise TidepoolError(
+            Code.INVALID, f"This pool cannot run it{where}: {why}. `tidepool hosts` shows what is on offer."
+        )
+
+
+class Admission:
+    def __init__(
+        self,
+        outbox: Outbox,
+        jobs: Jobs,
+        queue: FairQueue[Demand],
+        accounts: Accounts,
+        directory: Directory,
+        storage: Storage,
+        exports: Exports,
+        dependencies: Dependencies,
+        clock: Clock,
+        settings: Settings,
+    ) -> None:
+        self._outbox = outbox
+        self._jobs = jobs
+        self._queue = queue
+        self._accounts = accounts
+        self._directory = directory
+        self._storage = storage
+        self._exports = exports
+        self._dependencies = dependencies
+        self._clock = clock
+        self._settings = settings
+
+    def submit(self, user: UserName, request: SubmitRequest) -> Submitted:
+        submission = Submission(user, request.spec, self._clock.wall, request.key, contents=request.contents)
+        submission = replace(submission, sources=request.sources)
+        with self._settling(user, request.spec.uploads):
+            limits.check_spec(request.spec)
+            return self._repeat_of(submission) or self._admit(submission, request.spec.array or 1)
+
+    def rerun(self, user: UserName, job: JobId, request: RerunRequest) -> Submitted:
+        """Submits the failed jobs afresh, under a new id with the same task numbers (rule 1)."""
+        with self._settling(user, [each.bundle for each in request.excerpts if each.bundle]):
+            first = self._with_key(user, request.key)
+            if first and _is_rerun_by(first.submission, job, request):  # `job` may have been removed since
+                return Submitted(str(first.number), len(first.tasks), repeated=True)
+            family, record = self._jobs.owned(user, job)
+            if first:
+                raise _key_is_taken(first)
+            return (self._resume if request.resume else self._start_over)(job, family, record, request)
+
+    @contextmanager
+    def _settling(self, user: UserName, uploads: list[Bundle]) -> Iterator[None]:
+        try:
+            yield
+        except TidepoolError as error:
+            if error.code is not Code.UNAVAILABLE:
+                self._storage.settle_uploads(user, uploads)
+            raise
+        self._storage.settle_uploads(user, uploads)
+
+    def _start_over(
+        self, job: JobId, family: Family, only: JobRecord | None, request: RerunRequest
+    ) -> Submitted:
+        tasks = [task_of(only.id)] if only else sorted(filter(family.has, set(request.tasks)))
+        tasks = tasks if only or request.tasks else list(family.tasks)
+        failed = [task for task in tasks if family.state_of(task) in UNSUCCESSFUL]
+        if not failed:
+            advice = " `tidepool release` gives a held job other limits." * (JobState.HELD in family.counts)
+            raise TidepoolError(
+                Code.CONFLICT, f"Nothing in {job} has failed, so there is nothing to run again.{advice}"
+            )
+        runs = Runs(self._jobs, family)
+        failed, last, listed_in = runs.still_failing(failed, request.excerpts)
+        old = without_folders(last.submission, request)
+        limits.check_spec(spec := _as_asked(runs.with_latest_limits(old.spec, failed), request))
+        chosen = to_bitmap(failed, spec.array) if spec.array else None
+        new = Submission(old.user, spec, self._clock.wall, request.key, job, chosen, lender=old.lender)
+        new = replace(new, contents=request.contents, sources=(*old.sources, *request.sources))
+        return self._admit(new, len(failed), listed_in)
+
+    def _resume(self, job: JobId, family: Family, only: JobRecord | None, request: RerunRequest) -> Submitted:
+        old = family.submission
+        if request.excerpts or request.tasks:
+            raise TidepoolError(
+                Code.INVALID, "A job that resumes has its checkpoint's files, and takes no inputs."
+            )
+        tasks = self._exports.to_resume(family, only)
+        runs = Runs(self._jobs, family)
+        tasks = tasks if only else runs.unfinished(tasks)
+        if not tasks:
+            raise TidepoolError(Code.CONFLICT, f"{job} has succeeded, so there is nothing to resume.")
+        runs.require_unmended(tasks)
+        untouched = islice(filterfalse(family.records.__contains__, tasks), 1)  # they are all alike
+        known = (*filter(family.records.__contains__, tasks), *untouched)
+        records = list(filter(None, (self._jobs.record(family, task) for task in known)))
+        self._dependencies.require_same_data(old, records)
+        origins = self._exports.origins(job, request.key, family, tasks)
+        spec = _as_released(old.spec, records)
+        if old.reruns and spec.runtime != VM:
+            spec = runs.with_latest_limits(spec, tasks)
+        spec = _as_asked(spec, request)
+        limits.check_spec(spec)
+        if spec.runtime == VM and spec.memory != old.spec.memory:
+            raise TidepoolError(Code.INVALID, "A VM resumes only with the memory that it booted with.")
+        size = max((each.bundle.size for each in origins.values()), default=0)
+        if spec.runtime != VM and size > spec.disk:
+            raise TidepoolError(Code.INVALID, f"The checkpoint takes {format_size(size)}. Ask for more disk.")
+        chosen = to_bitmap(tasks, spec.array) if spec.array else None
+        new = Submission(
+            old.user, spec, self._clock.wall, request.key, job, chosen, lender=old.lender, origins=origins
+        )
+        new = replace(new, resumes_nothing=not origins, sources=old.sources)
+        if len(msgspec.msgpack.encode(new)) > MAX_SUBMISSION_BYTES:
+            raise TidepoolError(
+                Code.TOO_LARGE,
+                f"{len(origins):,} checkpoints are more than one array can resume. Resume its jobs singly, "
+                f"as in `tidepool rerun {family.job_id(tasks[0])} --resume`.",
+            )
+        admitted = self._admit(new, len(tasks), family)
+        self._exports.resumed(job)
+        return admitted
+
+    def _with_key(self, user: UserName, key: str | None) -> Family | None:
+        if key is None:
+            return None
+        limits.check_key(key)
+        number = self._jobs.portfolios[user].keys.get(key)
+        return None if number is None else self._jobs.numbered(number)
+
+    def _repeat_of(self, submission: Submission) -> Submitted | None:
+        family = self._with_key(submission.user, submission.key)
+        if family is None:
+            return None
+        if not _is_repeated_by(family.submission, submission):
+            raise _key_is_taken(family)
+        return Submitted(str(family.number), len(family.tasks), repeated=True)
+
+    def _admit(self, submission: Submission, count: int, rerun_of: Family | None = None) -> Submitted:
+        self._outbox.refuse_if(self._outbox.doubt.explain())
+        limits.check_sources(submission.sources)
+        if rerun_of:
+            self._dependencies.require_unchanged(rerun_of.submission.gathered, submission.spec)
+        submission = self._bound(confined(submission, self._jobs, self._directory))
+        user, spec = submission.user, submission.spec
+        demand = Demand.of(submission, spec.needs)
+        self._accounts.get(user)
+        if rerun_of:
+            limits.check_range("the number of its reruns", len(rerun_of.submission.reruns) + 1, 1, MAX_RERUNS)
+            if not rerun_of.submission.is_waiting:  # they have succeeded, and may since have been removed
+                spec = replace(spec, after=())
+        self._dependencies.require_parents(user, spec)
+        self._dependencies.require_whole(spec, rerun_of)
+        submission = replace(submission, spec=spec, is_waiting=bool(spec.parents))
+        if rerun_of:
+            self._dependencies.require_no_cycle(submission, rerun_of)
+        require_offered(demand, self._directory)
+        for bundle, owner in submission.uploads.items():
+            self._storage.require_inputs(owner, bundle)
+        self._require_queue_room(user, demand, count)
+        users_jobs = self._jobs.portfolios[user].counts.total()
+        self._jobs.footprint.require_room(submission, count, users_jobs, self._jobs.counts.total())
+        self._storage.charge_again(
+            user, (each for each, owner in submission.uploads.items() if owner == user)
+        )
+        self._outbox.boundary()
+        if rerun_of is None:
+            return Submitted(str(self._jobs.add(submission).number), count)
+        family = self._jobs.add_rerun(submission, rerun_of)
+        self._dependencies.refresh(rerun_of.number, family.tasks)
+        return Submitted(str(family.number), count)
+
+    def _bound(self, submission: Submission) -> Submission:
+        """A VM gets its flavour and its image for good, so that any host that suits it can resume it."""
+        spec, lender = submission.spec, submission.lender
+        if submission.origins:
+            return submission  # as its checkpoints were made
+        if spec.flavour:
+            submission = replace(submission, spec=(spec := replace(spec, flavour=None)))
+        if spec.container == NO_CONTAINER:
+            submission = replace(submission, spec=(spec := replace(spec, container=None)))
+        elif spec.runtime != VM and not submission.rerun_of:
+            return self._in_container(submission)
+        if spec.runtime != VM:
+            return submission
+        flavour, image = (
+            self._flavour_for(Demand.of(submission, spec.needs)),
+            spec.software or self._storage.default_image,
+        )
+        if image is None:
+            raise TidepoolError(
+                Code.INVALID,
+                "This pool has no default image. Make one with `tidepool image build DIR`, and name it "
+                "with --image DIR. An administrator can make it the default: `tidepool image default DIR`.",
+            )
+        if image == self._storage.default_image:
+            lender = self._storage.image_lender
+        return replace(submission, spec=replace(spec, flavour=flavour, software=image), lender=lender)
+
+    def _in_container(self, submission: Submission) -> Submission:
+        spec, default = submission.spec, self._storage.default_container
+        if spec.container and not spec.root:
+            raise TidepoolError(
+                Code.INVALID, "`container` must be an uploaded image. The pool pulls none itself."
+            )
+        if default is None or spec.root not in (None, default):
+            return submission
+        return replace(
+            submission, spec=replace(spec, container=default), lender=self._storage.container_lender
+        )
+
+    def _flavour_for(self, demand: Demand) -> Flavour:
+        require_offered(demand, self._directory)
+        hosts: Counter[Flavour] = Counter()
+        for offer, count in self._directory.offers_on(demand.campuses).items():
+            if demand.met_by(offer):
+                hosts.update(dict.fromkeys(offer.flavours, count))
+        if not hosts:
+            raise TidepoolError(Code.INVALID, "No host has offered virtual machines yet. Hosts need QEMU.")
+        return choose_flavour(hosts, lambda flavour: self._spans_labs(demand, flavour))
+
+    def _spans_labs(self, demand: Demand, flavour: Flavour) -> bool:
+        labs = (
+            (line.campus, line.lab)
+            for line in self._directory.lines.values()
+            if line.offer and flavour in line.offer.flavours and demand.met_by(line.offer)
+            if line.state is not HostState.REVOKED and allows(demand.campuses, line.campus)
+        )
+        first = next(labs, None)
+        return any(lab != first for lab in labs)
+
+    def _require_queue_room(self, user: UserName, demand: Demand, count: int) -> None:
+        for whose, counts, limit in (
+            ("The pool's queue", self._jobs.counts, self._settings.max_queued),
+            (
+                "Your part of the queue",
+                self._jobs.portfolios[user].counts,
+                self._settings.max_queued_per_user,
+            ),
+        ):
+            if _waiting(counts) + count > limit:
+                raise TidepoolError(
+                    Code.OVERLOADED,
+                    f"{whose} has no room for {count:,} more: {_waiting(counts):,} jobs are queued or held, "
+                    f"and the limit is {limit:,}. Submit fewer jobs, or try again when some have started.",
+                )
+        kinds, waiting = self._queue.kinds(user), self._jobs.portfolios[user].waiting
+        if len(kinds) + len(waiting) >= limits.MAX_KINDS_PER_USER:
+            kinds = waiting.keys() | kinds
+        if len(kinds) >= limits.MAX_KINDS_PER_USER and demand not in kinds:
+            raise TidepoolError(
+                Code.OVERLOADED,
+                f"Your queued jobs ask for {len(kinds):,} different sizes and labels, which is the limit. "
+                "Round the sizes up, or try again when some have started.",
+            )
+
+
+def _as_released(spec: JobSpec, records: list[JobRecord]) -> JobSpec:
+    """With the largest limits that those jobs had come to have. A VM keeps the size that it booted with."""
+    time_limit = spec.time_limit and max(record.time_limit or 0 for record in records)
+    spec = replace(spec, disk=max(record.needs.disk for record in records), time_limit=time_limit)
+    if spec.runtime == VM:
+        return spec
+    needs = [record.needs for record in records]
+    return replace(spec, memory=max(each.memory for each in needs), cores=max(each.cores for each in needs))
+
+
+def _as_asked(spec: JobSpec, request: RerunRequest) -> JobSpec:
+    added = [replace(each, replaces=True) for each in request.excerpts]
+    names = {each.lands_as for each in added} - {CONTENTS}
+    again = set(added)
+    kept = (each for each in spec.excerpts if each.lands_as not in names and each not in again)
+    spec = replace(spec, excerpts=(*kept, *added))
+    given = {"time_limit": request.time_limit, "memory": request.memory, "disk": request.disk}
+    return replace(spec, **{name: value for name, value in given.items() if value is not None})
+
+
+def _key_is_taken(family: Family) -> TidepoolError:
+    return TidepoolError(
+        Code.CONFLICT,
+        f"The key {family.submission.key!r} belongs to job {family.number}, which is different. "
+        "Use another key for a new job.",
+    )
+
+
+def _is_rerun_by(first: Submission, job: JobId, request: RerunRequest) -> bool:
+    if request.contents and request.contents == first.contents:
+        request = replace(request, excerpts=())
+    has_its_limits = first.spec == _as_asked(first.spec, request)
+    has_resumed = bool(first.origins) or first.resumes_nothing
+    return first.rerun_of == job and has_resumed == request.resume and has_its_limits
+
+
+def _is_repeated_by(first: Submission, again: Submission) -> bool:
+    """Apart from what the broker filled in, and from the times of its files."""
+    if again.contents and (first.contents, first.rerun_of) == (again.contents, None):
+        return True
+    spec = replace(again.spec, flavour=first.spec.flavour)
+    if spec.read_jobs and all(allows(spec.campuses, each) for each in first.spec.campuses):
+        spec = replace(spec, campuses=first.spec.campuses or spec.campuses)
+    if first.lender and spec.runtime == VM:
+        spec = replace(spec, software=spec.software or first.spec.software)
+    elif first.lender:
+        spec = replace(spec, container=spec.container or first.spec.container)
+    if spec.container == NO_CONTAINER:
+        spec = replace(spec, container=None)
+    return (first.spec, first.rerun_of) == (spec, again.rerun_of) and not first.origins
+
+
+def _waiting(counts: Counter[JobState]) -> int:
+    return counts[JobState.QUEUED] + counts[JobState.HELD]

@@ -1,0 +1,439 @@
+"""A controller's changes to a job. Every rule is checked again here, whatever the controller has checked."""
+
+from typing import assert_never
+
+from msgspec.structs import replace
+
+from tidepool.broker.core.accounts.storage import Storage
+from tidepool.broker.core.jobs import endings, transitions
+from tidepool.broker.core.jobs.endings import Verdict
+from tidepool.broker.core.jobs.exports import Exports
+from tidepool.broker.core.jobs.family import stored_bytes
+from tidepool.broker.core.jobs.history import Histories
+from tidepool.broker.core.jobs.records import Jobs, looked_after_by
+from tidepool.broker.core.outbox import Outbox
+from tidepool.broker.core.placement.directory import Directory
+from tidepool.broker.core.placement.dispatch import Dispatcher
+from tidepool.broker.core.schema import is_oversized
+from tidepool.broker.core.settings import Clock
+from tidepool.broker.signer import Signer, is_of_series
+from tidepool.model.campuses import allows
+from tidepool.model.fleet import HostInfo, bound_platform
+from tidepool.model.ids import CampusName, HostName, task_of
+from tidepool.model.job import (
+    FINAL_STATES,
+    Cause,
+    Checkpoint,
+    Ending,
+    JobRecord,
+    JobState,
+    Outcome,
+    Output,
+    Placement,
+    Proposal,
+    ResourceUse,
+    Saved,
+    SegmentReceipt,
+    Stream,
+    beyond,
+)
+from tidepool.model.reasons import Reason
+from tidepool.model.site_messages import (
+    Action,
+    Change,
+    Claim,
+    End,
+    Exported,
+    HandBack,
+    Hold,
+    JobNews,
+    Note,
+    Save,
+    SaveAnswer,
+    SetHolders,
+    Skip,
+)
+from tidepool.model.spec import JobSpec
+
+MAX_HOLDERS = 64
+MAX_CODE = 64
+MAX_FAULTS_KEPT = 16
+UPLOADS_LOST = "its latest output or results went to a broker's disk that the pool has since lost"
+
+
+class RefusedError(Exception):
+    """The change breaks a rule. Nothing has been changed."""
+
+
+class Changes:
+    def __init__(
+        self,
+        outbox: Outbox,
+        jobs: Jobs,
+        histories: Histories,
+        directory: Directory,
+        storage: Storage,
+        exports: Exports,
+        dispatcher: Dispatcher,
+        signer: Signer,
+        clock: Clock,
+    ) -> None:
+        self._outbox = outbox
+        self._jobs = jobs
+        self._histories = histories
+        self._directory = directory
+        self._storage = storage
+        self._exports = exports
+        self._dispatcher = dispatcher
+        self._signer = signer
+        self._clock = clock
+
+    def apply(self, campus: CampusName, change: Change) -> None:
+        found = self._jobs.find(change.job)
+        if found is None:
+            return  # if it was removed, its campus has been sent the final record
+        family, old = found
+        action = change.action
+        try:
+            _check_standing(old, campus, change)
+            new = self._decide(old, family.submission.spec_of(task_of(old.id)), action)
+            new = _held_if_asked(old, new)
+            if is_oversized(new):
+                raise RefusedError("the record would be too large")
+        except RefusedError as refusal:
+            self._outbox.send(campus, JobNews(old, answers=change.version, refusal=str(refusal)))
+            return
+        self._outbox.boundary()
+        self._jobs.put(family, old, new, answers=change.version)
+        if old.runner is not new.runner or old.trial is not new.trial:
+            ran = action.ran_seconds if isinstance(action, End | Claim) else 0.0
+            self._histories.follow(old, new, *_account(old, new, action), ran)
+        if isinstance(action, HandBack):
+            self._dispatcher.handed_back(campus, family.demand(new.needs))
+
+    def _decide(self, record: JobRecord, spec: JobSpec, action: Action) -> JobRecord:
+        if isinstance(action, Save | End) and self._rests_on_a_lost_disk(record, action):
+            _runner_of(record, action.epoch if isinstance(action, End) else action.proposal.checkpoint.epoch)
+            state = transitions.waiting_state(record)
+            return transitions.closed(record, state, UPLOADS_LOST, code=Reason.LEDGER_RECOVERED)
+        match action:
+            case Save():
+                return self._save(record, action)
+            case Skip():
+                return self._draft(record, action)
+            case Claim():
+                return self._claim(record, spec, action)
+            case SetHolders():
+                return self._set_holders(record, action)
+            case Note():
+                return _note(record, action, self._clock.wall)
+            case End():
+                return self._end(record, spec, action)
+            case Hold():
+                record = replace(record, failed_restores=())  # its release tries those hosts again
+                return transitions.held(record, action.reason, code=action.code[:MAX_CODE])
+            case HandBack():
+                if record.saved or (record.runner and record.lost_at is None):
+                    raise RefusedError("a job with a live runner or a saved checkpoint cannot be handed back")
+                return replace(transitions.closed(record, JobState.QUEUED, ""), campus=None)
+            case Exported():
+                if record.export is None:
+                    raise RefusedError("no export is wanted")
+                return self._exports.take(record, action)
+            case SaveAnswer():
+                if record.pending_save is None:
+                    raise RefusedError("no save is wanted")
+                request = None if action.is_saved else transitions.unmet(record.save_request)
+                return replace(record, version=record.version + 1, save_request=request)
+            case _:
+                assert_never(action)
+
+    def _draft(self, record: JobRecord, draft: Skip) -> JobRecord:
+        _check_is_next(record, draft.checkpoint)
+        at = None if draft.age is None else self._clock.wall - draft.age
+        kept = self._abridged(record, draft.proposal) if draft.proposal else None
+        return replace(
+            record, version=record.version + 1, draft=draft.checkpoint, drafted_at=at, draft_proposal=kept
+        )
+
+    def _abridged(self, record: JobRecord, proposal: Proposal) -> Proposal | None:
+        """With one receipt for each stream, so that the record stays small. None if it cannot be saved."""
+        try:
+            self._check_chain(record, beyond(record.output, proposal.receipts), proposal.output)
+        except RefusedError:
+            return None
+        steps = ((each, record.output.head(each), proposal.output.head(each)) for each in Stream)
+        receipts = (self._signer.segment(record.id, *step, self._storage.series) for step in steps)
+        return replace(proposal, receipts=beyond(record.output, receipts))
+
+    def _rests_on_a_lost_disk(self, record: JobRecord, action: Save | End) -> bool:
+        series = self._storage.series
+        if (
+            isinstance(action, End)
+            and action.ending.results
+            and not is_of_series(action.ending.results, series)
+        ):
+            return True
+        receipts = action.ending.receipts if isinstance(action, End) else action.proposal.receipts
+        return not all(is_of_series(each, series) for each in beyond(record.output, receipts))
+
+    def _save(self, record: JobRecord, save: Save) -> JobRecord:
+        proposal = save.proposal
+        runner = _runner_of(record, proposal.checkpoint.epoch)
+        self._host(runner.host)
+        if proposal.checkpoint != record.draft:
+            _check_is_next(record, proposal.checkpoint)
+        if runner.host in save.holders:
+            raise RefusedError("the runner is not one of the copies")
+        holders = self._holders(save.holders)
+        if len({holder.lab for holder in holders}) < 2:
+            raise RefusedError("the holders are not in two labs")
+        for holder in filter(self._directory.is_drained, holders):
+            if holder.name not in record.holders:  # it may have been called empty
+                raise RefusedError(f"{holder.name} is drained")
+        growth = self._check_chain(record, proposal.receipts, proposal.output)
+        on_the_way = 0.0 if save.sent_at is None else max(0.0, self._clock.wall - save.sent_at)
+        new = replace(
+            record,
+            version=record.version + 1,
+            state=JobState.FINISHING if proposal.end else JobState.RUNNING,
+            reason="",
+            reason_code="",
+            lost_at=None,
+            trial=None,
+            draft=None,
+            drafted_at=None,
+            draft_proposal=None,
+            saved=Saved(
+                proposal.checkpoint,
+                proposal.size,
+                self._clock.wall,
+                proposal.end,
+                proposal.ran_seconds,
+                save.age + on_the_way,
+                proposal.cost,
+                self._signer.save(
+                    record.id, proposal.checkpoint, proposal.end, proposal.output, proposal.platform
+                ),
+                proposal.platform,
+            ),
+            holders=save.holders,
+            former_holders=(),
+            output=proposal.output,
+            use=_use_with(record, proposal.use),
+            faults=record.faults if proposal.ran_seconds < record.faults_until else (),
+            failed_restores=(),
+            save_request=record.pending_save,
+        )
+        if growth and growth > self._storage.quota_left(record.user):
+            return replace(_held_for(new, Outcome(Cause.OVER_QUOTA)), version=new.version)
+        return new
+
+    def _claim(self, record: JobRecord, spec: JobSpec, claim: Claim) -> JobRecord:
+        host = self._host(claim.host)
+        if claim.origin != record.checkpoint:
+            raise RefusedError("the candidate does not descend from the saved checkpoint")
+        if not allows(spec.campuses, host.campus):  # which would then look after the job
+            raise RefusedError(f"{host.name} is outside the job's campuses")
+        promotes = _names(record.trial, claim)
+        offer = None if promotes else host.offer  # a trial already runs, whatever its host has since become
+        if offer and not offer.suits(spec):
+            raise RefusedError(f"{host.name} does not suit the job")
+        if offer and (lack := offer.lacks(bound_platform(record, spec))):
+            raise RefusedError(f"{host.name} lacks {lack}")
+        if _names(record.runner, claim) or (promotes and claim.on_trial):
+            raise RefusedError("that ticket has already been granted an epoch")
+        if self._directory.is_drained(host) and not promotes:  # it may have been called empty
+            raise RefusedError(f"{host.name} is drained")
+        epoch = record.trial.epoch if record.trial and promotes else record.last_epoch + 1
+        placement = Placement(claim.host, claim.ticket, epoch)
+        if claim.on_trial:
+            return replace(record, version=record.version + 1, trial=placement, last_epoch=epoch)
+        state = JobState.FINISHING if record.saved and record.saved.end else JobState.RUNNING
+        return replace(
+            transitions.closed(record, state, ""),
+            campus=host.campus,
+            epoch=epoch,
+            last_epoch=max(epoch, record.last_epoch),
+            runner=placement,
+            has_lost_end=False,
+            salvaged_end=None,
+        )
+
+    def _set_holders(self, record: JobRecord, change: SetHolders) -> JobRecord:
+        if change.checkpoint != record.checkpoint:
+            raise RefusedError("that is not the saved checkpoint")
+        self._holders(change.holders)
+        had_it = (*record.holders, *(self._host(name).name for name in change.others))
+        former = transitions.former_holders(record, (h for h in had_it if h not in change.holders))
+        new = replace(record, version=record.version + 1, holders=change.holders, former_holders=former)
+        if record.waits_for_a_copy:  # one has turned up
+            return replace(new, state=transitions.waiting_state(record), reason="", reason_code="")
+        return replace(new, reason=transitions.HELD_BY_OWNER) if record.has_no_copy_left else new
+
+    def _end(self, record: JobRecord, spec: JobSpec, end: End) -> JobRecord:
+        host = _runner_of(record, end.epoch).host
+        outcome = end.ending.outcome
+        verdict = endings.judge(record, end, spec.retries, host, self._histories.killed_on(record))
+        reason, use = endings.describe(outcome, record), end.ending.use
+        if use and verdict not in (Verdict.SUCCEED, Verdict.FAIL):
+            use = replace(use, cpu_seconds=0.0)  # the work since its save will be done again
+        record = replace(record, use=_use_with(record, use))
+        if verdict is Verdict.HOLD:
+            return _held_for(record, outcome)
+        if verdict in (Verdict.SUCCEED, Verdict.FAIL):
+            self._host(host)
+            if self._results_pass_quota(record, end.ending):
+                return _held_for(record, Outcome(Cause.OVER_QUOTA))
+            if verdict is Verdict.SUCCEED:
+                return self._with_end(
+                    transitions.closed(record, JobState.SUCCEEDED, outcome.detail, end.ran_seconds), end
+                )
+            failed = transitions.closed(record, JobState.FAILED, reason, end.ran_seconds, code=outcome.cause)
+            return self._with_end(failed, end)
+        # Work that must be done again counts twice only if the job's own failure lost it.
+        counted = end.ran_seconds if verdict is Verdict.RETRY else 0.0
+        again = transitions.closed(
+            record, transitions.waiting_state(record), reason, counted, code=outcome.cause
+        )
+        again = replace(
+            again,
+            signal_after=max(record.signal_after, outcome.signal_after),
+            footprint=max(record.footprint, outcome.footprint),
+        )
+        if outcome.cause is Cause.CANNOT_RESTORE:
+            return replace(again, failed_restores=(*record.failed_restores, host)[-MAX_FAULTS_KEPT:])
+        if verdict is Verdict.RETRY:
+            return replace(again, failures=record.failures + 1, faults=())
+        if verdict is Verdict.BLAME_HOST:
+            starts = (*(record.failed_starts if record.faults else ()), *[host] * outcome.is_failed_start)
+            faults = (*record.faults, host)
+            again = replace(again, faults_until=endings.seconds_to_get_past(end, record))
+            return replace(again, faults=faults[-MAX_FAULTS_KEPT:], failed_starts=starts[-MAX_FAULTS_KEPT:])
+        return again
+
+    def _results_pass_quota(self, record: JobRecord, ending: Ending) -> bool:
+        """The vault had room for them, but another job's end may have taken it since."""
+        if not (ending.results and ending.results.bundle.size):
+            return False
+        ended = replace(record, output=ending.output or record.output, results=ending.results.bundle)
+        return stored_bytes(ended) - stored_bytes(record) > self._storage.quota_left(record.user)
+
+    def _with_end(self, record: JobRecord, end: End) -> JobRecord:
+        ending = end.ending
+        if ending.output:
+            self._check_chain(record, beyond(record.output, ending.receipts), ending.output)
+        if ending.results and not self._signer.made_results(record.id, ending.results, self._storage.series):
+            raise RefusedError("the vault has not vouched for the results")
+        if record.saved and ending.output not in (None, record.output):
+            record = replace(record, saved=replace(record.saved, output=record.output))
+        return replace(
+            record,
+            output=ending.output or record.output,
+            exit_code=ending.outcome.shown_code,
+            results=ending.results.bundle if ending.results else None,
+        )
+
+    def _check_chain(self, record: JobRecord, receipts: tuple[SegmentReceipt, ...], goal: Output) -> int:
+        """Returns the bytes that it adds."""
+        heads = {Stream.STDOUT: record.output.stdout, Stream.STDERR: record.output.stderr}
+        for receipt in receipts:
+            if receipt.before != heads[receipt.stream]:
+                raise RefusedError("the output does not extend what is committed")
+            if not self._signer.made_segment(record.id, receipt, self._storage.series):
+                raise RefusedError("the vault has not vouched for the output")
+            heads[receipt.stream] = receipt.after
+        if heads[Stream.STDOUT] != goal.stdout or heads[Stream.STDERR] != goal.stderr:
+            raise RefusedError("the receipts do not lead to that output")
+        return sum(goal.head(stream).length - record.output.head(stream).length for stream in Stream)
+
+    def _holders(self, names: tuple[HostName, ...]) -> list[HostInfo]:
+        if not 0 < len(names) <= MAX_HOLDERS or len(set(names)) != len(names):
+            raise RefusedError(f"the holders must be 1 to {MAX_HOLDERS} different hosts")
+        return [self._host(name) for name in names]
+
+    def _host(self, name: HostName) -> HostInfo:
+        host = self._directory.usable(name)
+        if host is None:
+            raise RefusedError(f"{name[:80]} is not an enrolled host, or it was revoked")
+        return host
+
+
+def _held_if_asked(old: JobRecord, new: JobRecord) -> JobRecord:
+    """A hold waits only for its own runner's save."""
+    if not old.pending_hold or new.pending_save or new.state is JobState.HELD or new.state in FINAL_STATES:
+        return new
+    held = transitions.held(new, old.pending_hold, code=Reason.HELD_BY_OWNER)
+    return replace(held, version=new.version)
+
+
+def _check_standing(record: JobRecord, campus: CampusName, change: Change) -> None:
+    if record.version != change.version:
+        raise RefusedError("the record has changed")
+    if looked_after_by(record) != campus:
+        raise RefusedError("this campus does not look after the job")
+    is_stopped = record.state is JobState.HELD or record.state in FINAL_STATES
+    if is_stopped and not isinstance(change.action, SetHolders | Exported):
+        raise RefusedError(f"the job is {record.state}")
+
+
+def _runner_of(record: JobRecord, epoch: int) -> Placement:
+    if record.runner is None or record.runner.epoch != epoch:
+        raise RefusedError(f"epoch {epoch} is not the runner's")
+    return record.runner
+
+
+def _check_is_next(record: JobRecord, checkpoint: Checkpoint) -> None:
+    _runner_of(record, checkpoint.epoch)
+    if record.saved and record.saved.end:
+        raise RefusedError("the job's end is already saved")
+    if checkpoint.number != record.next_number:
+        raise RefusedError("the checkpoint is not the next one")
+
+
+def _names(placement: Placement | None, claim: Claim) -> bool:
+    return placement is not None and placement.host == claim.host and placement.ticket == claim.ticket
+
+
+def _note(record: JobRecord, note: Note, wall: float) -> JobRecord:
+    end_is_saved = record.saved is not None and record.saved.end is not None
+    possible = {
+        JobState.QUEUED: record.saved is None,
+        JobState.RUNNING: record.runner is not None,
+        JobState.RESTORING: True,
+        JobState.STRANDED: True,
+        JobState.FINISHING: record.runner is not None or end_is_saved,
+    }
+    if not possible.get(note.state):
+        raise RefusedError(f"the job cannot be said to be {note.state}")
+    seeks_host = note.state in (JobState.RESTORING, JobState.STRANDED) and note.code != Reason.RESUMING
+    is_lost = note.lost_seconds is not None or seeks_host
+    noted = replace(
+        record,
+        state=JobState.FINISHING if end_is_saved and note.state is JobState.RUNNING else note.state,
+        reason=transitions.clipped(note.reason),
+        reason_code=note.code[:MAX_CODE],
+        lost_at=(record.lost_at or wall - (note.lost_seconds or 0.0)) if record.runner and is_lost else None,
+        trial=None if note.void_trial else record.trial,
+    )
+    if noted == record:
+        raise RefusedError("the record already says so")  # or a corrected note would be repeated for ever
+    return replace(noted, version=record.version + 1)
+
+
+def _use_with(record: JobRecord, reported: ResourceUse | None) -> ResourceUse | None:
+    return (record.use or ResourceUse()).joined(reported) if reported else record.use
+
+
+def _held_for(record: JobRecord, outcome: Outcome) -> JobRecord:
+    reason = f"{endings.describe(outcome, record).rstrip('.')}. {endings.remedy(outcome, record)}"
+    return transitions.held(record, reason, code=outcome.cause)
+
+
+def _account(old: JobRecord, new: JobRecord, action: Action) -> tuple[str, Outcome | None]:
+    """What became of the old runner, for the history."""
+    if isinstance(action, End) and new.reason != UPLOADS_LOST:
+        return endings.describe(action.ending.outcome, old), action.ending.outcome
+    if isinstance(action, HandBack):
+        return "its host was lost", None
+    return (action.why if isinstance(action, Claim) else new.reason), None

@@ -1,0 +1,149 @@
+"""The jobs of one submission. Those that nothing has happened to have no record: they are "the rest"."""
+
+import bisect
+from collections.abc import Iterable, Sequence
+
+from msgspec import Struct
+
+from tidepool.broker.core.placement.directory import Demand
+from tidepool.broker.core.schema import Submission, Table
+from tidepool.model.ids import Digest, JobId, UserName
+from tidepool.model.job import JobRecord, JobState
+from tidepool.model.limits import MAX_ARRAY
+from tidepool.model.spec import Resources
+from tidepool.model.views import ReleaseRequest
+
+_PLACES = MAX_ARRAY + 1  # for each submission; odd, so that single jobs' places spread over a hash table
+REST = MAX_ARRAY  # in the queue, the rest stand behind the tasks that have had a turn
+_ONE_TASK = range(1)
+
+
+def queue_place(number: int, task: int) -> int:
+    return number * _PLACES + task
+
+
+def split_place(place: int) -> tuple[int, int]:
+    return divmod(place, _PLACES)
+
+
+def to_bitmap(tasks: Iterable[int], size: int) -> bytes:
+    bitmap = bytearray((size + 7) // 8)
+    for task in tasks:
+        bitmap[task // 8] |= 1 << task % 8
+    return bytes(bitmap)
+
+
+def raised(
+    needs: Resources, time_limit: float | None, limits: ReleaseRequest
+) -> tuple[Resources, float | None]:
+    """A release never lowers a limit: a smaller disk might not hold the checkpoint."""
+    larger = Resources(
+        max(needs.memory, limits.memory or 0),
+        max(needs.disk, limits.disk or 0),
+        max(needs.cores, limits.cores or 0),
+    )
+    return larger, time_limit and max(time_limit, limits.time_limit or 0)
+
+
+def stored_bytes(record: JobRecord) -> int:
+    output = record.output
+    return output.stdout.length + output.stderr.length + (record.results.size if record.results else 0)
+
+
+class Group(Struct, frozen=True, array_like=True, gc=False):
+    """What the jobs of one volume have in common."""
+
+    user: UserName
+    state: JobState
+    array: int | None  # None for single jobs
+    demand: Demand | None = None  # if they are queued
+
+    def job_id(self, member: int) -> JobId:
+        return str(member) if self.array is None else f"{self.array}.{member}"
+
+
+class Volume(Struct, frozen=True, eq=False, gc=False):
+    """Dormant jobs in one record of the ledger. See `archive`."""
+
+    group: Group
+    members: tuple[int, ...]  # the tasks of the array, or the numbers of single jobs
+    keys: tuple[str | None, ...]  # of single jobs, one each
+    uploads: tuple[tuple[UserName, Digest], ...]  # that single jobs keep in the vault, with their owners
+    stored_bytes: int
+    rows: bytes  # compressed
+
+    @property
+    def state(self) -> JobState:
+        return self.group.state
+
+    @property
+    def key(self) -> str:
+        return Table.VOLUME.key(self.group.job_id(self.members[0]))
+
+
+class Family(Struct, eq=False, gc=False):
+    """Hidden from the cycle collector, whose pass over a million of them would stall the broker."""
+
+    number: int
+    submission: Submission
+    tasks: Sequence[int]
+    records: dict[int, JobRecord | Volume | None] = {}  # None for a removed task
+    recorded: dict[JobState, int] = {}  # how many of those are in each state
+    removed: int = 0
+    stored_bytes: int = 0  # of output and results
+    cursor: int = 0  # every task before this position has a record
+    awaited: JobId = ""  # the first of its parents that has yet to succeed
+
+    @classmethod
+    def of(cls, number: int, submission: Submission) -> "Family":
+        return cls(number, submission, _tasks_of(submission))
+
+    @property
+    def counts(self) -> dict[JobState, int]:
+        """Of all its jobs, for each state that any is in."""
+        counts = {state: count for state, count in self.recorded.items() if count}
+        if self.rest_count:
+            counts[self.submission.rest] = counts.get(self.submission.rest, 0) + self.rest_count
+        return counts
+
+    @property
+    def is_array(self) -> bool:
+        return self.submission.spec.array is not None
+
+    @property
+    def rest_count(self) -> int:
+        return len(self.tasks) - len(self.records)
+
+    @property
+    def rest_limits(self) -> tuple[Resources, float | None]:
+        spec, limits = self.submission.spec, self.submission.limits
+        return raised(spec.needs, spec.time_limit, limits) if limits else (spec.needs, spec.time_limit)
+
+    def demand(self, needs: Resources) -> Demand:
+        return Demand.of(self.submission, needs)
+
+    def job_id(self, task: int) -> JobId:
+        return f"{self.number}.{task}" if self.is_array else str(self.number)
+
+    def has(self, task: int) -> bool:
+        """Whether the task was submitted, removed or not."""
+        position = bisect.bisect_left(self.tasks, task)
+        return position < len(self.tasks) and self.tasks[position] == task
+
+    def next_of_rest(self) -> int:
+        while self.tasks[self.cursor] in self.records:
+            self.cursor += 1
+        return self.tasks[self.cursor]
+
+    def state_of(self, task: int) -> JobState | None:
+        if task not in self.records:
+            return self.submission.rest
+        record = self.records[task]
+        return record.state if record else None
+
+
+def _tasks_of(submission: Submission) -> Sequence[int]:
+    if submission.only is not None:
+        used = ((index, byte) for index, byte in enumerate(submission.only) if byte)
+        return [index * 8 + bit for index, byte in used for bit in range(8) if byte >> bit & 1]
+    return range(submission.spec.array) if submission.spec.array else _ONE_TASK

@@ -1,0 +1,110 @@
+"""Each job's instances and how they ended. It has its own keys, so that a save never rewrites it."""
+
+from collections.abc import Callable
+
+import msgspec
+from msgspec.structs import replace
+
+from tidepool.broker.core.jobs.endings import OWN_FAILURES
+from tidepool.broker.core.jobs.transitions import RECOVERED, clipped
+from tidepool.broker.core.outbox import Outbox
+from tidepool.broker.core.placement.directory import Directory
+from tidepool.broker.core.schema import LedgerRows, Table
+from tidepool.broker.core.settings import Clock
+from tidepool.model.ids import HostName, JobId
+from tidepool.model.job import Cause, JobRecord, JobState, Outcome, Placement
+from tidepool.model.limits import MAX_HISTORY
+from tidepool.model.views import InstanceView
+
+MAX_HISTORY_BYTES = 256 << 10
+
+_decode = msgspec.msgpack.Decoder(list[InstanceView]).decode
+
+
+class Histories:
+    def __init__(self, snapshot: LedgerRows, outbox: Outbox, directory: Directory, clock: Clock) -> None:
+        self.encoded = snapshot.raw(Table.HISTORY)
+        self.archived: Callable[[JobId], bytes | None] = lambda job: None
+        self._outbox = outbox
+        self._directory = directory
+        self._clock = clock
+
+    def of(self, job: JobId) -> list[InstanceView]:
+        encoded = self.encoded.get(job) or self.archived(job)
+        return _decode(encoded) if encoded else []
+
+    def shown(self, record: JobRecord) -> tuple[InstanceView, ...]:
+        """A lost runner's epoch stays open until the takeover, but it is not running."""
+        lost = record.runner.epoch if record.runner and record.lost_at else None
+        instances = self.of(record.id)
+        for at, each in enumerate(instances):
+            if each.ended_at is None and record.has_closed(each.epoch):  # by a recovery, which has no clock
+                latest = instances[at + 1].started_at if at + 1 < len(instances) else self._clock.wall
+                instances[at] = replace(each, ended_at=latest, ended=RECOVERED)
+        if record.state is JobState.CANCELLED and all(record.reason not in each.ended for each in instances):
+            instances[-1:] = [replace(x, ended=f"{x.ended}; later: {record.reason}") for x in instances[-1:]]
+        return tuple(
+            replace(each, lost_at=record.lost_at) if each.epoch == lost else each for each in instances
+        )
+
+    def killed_on(self, record: JobRecord) -> list[HostName]:
+        """The record's faults that were kills, with no save since. An exit may have kept older ones."""
+        if not record.faults:
+            return []
+        faults = [each for each in self.of(record.id) if each.cause in OWN_FAILURES]
+        saved = record.saved.checkpoint.number if record.saved else 0
+        kills = (each for each in faults[-len(record.faults) :] if each.cause is Cause.KILLED)
+        return [each.host for each in kills if each.saved_checkpoint >= saved]
+
+    def follow(
+        self, old: JobRecord, new: JobRecord, why: str, outcome: Outcome | None = None, ran: float = 0.0
+    ) -> None:
+        """Notes the instances that this change starts, promotes or ends. The rest is of the old runner."""
+        if old.runner == new.runner and old.trial == new.trial:
+            return
+        instances = {each.epoch: each for each in self.of(new.id)}
+        number = new.saved.checkpoint.number if new.saved else 0
+        for placement in (old.runner, old.trial):
+            if placement and new.has_closed(placement.epoch) and placement.epoch in instances:
+                ended = replace(
+                    instances[placement.epoch], ended_at=self._clock.wall, saved_checkpoint=number
+                )
+                if placement is old.runner:
+                    kept_until = max(ended.started_at, new.saved.captured_at if new.saved else 0.0)
+                    unsaved = max(0.0, (old.lost_at or self._clock.wall) - kept_until)
+                    ended = replace(ended, stopped_at=old.lost_at, unsaved_seconds=unsaved)
+                    if outcome or new.runner:  # otherwise no host or controller has said
+                        ended = replace(ended, ran_seconds=max(ran, new.ran_seconds - old.ran_seconds))
+                if placement is old.trial:
+                    ended = replace(ended, ended="its trial start was not needed")
+                elif outcome:
+                    ended = replace(
+                        ended, ended=clipped(why), cause=outcome.cause, exit_code=outcome.shown_code
+                    )
+                elif old.lost_at and new.state in (JobState.HELD, JobState.CANCELLED):
+                    ended = replace(ended, ended=clipped(f"its host was lost; then: {why}"))
+                else:
+                    ended = replace(ended, ended=clipped(why))
+                instances[placement.epoch] = ended
+        for placement in (new.runner, new.trial):
+            if placement:
+                started = instances.get(placement.epoch) or self._started(placement, number)
+                instances[placement.epoch] = replace(started, on_trial=placement is new.trial)
+        self._store(new, list(instances.values()))
+
+    def forget(self, job: JobId) -> None:
+        if self.encoded.pop(job, None):
+            self._outbox.delete(Table.HISTORY.key(job))
+
+    def _started(self, placement: Placement, resumed_from: int) -> InstanceView:
+        host = self._directory.lines[placement.host]
+        return InstanceView(placement.epoch, host.name, host.lab, host.campus, resumed_from, self._clock.wall)
+
+    def _store(self, record: JobRecord, instances: list[InstanceView]) -> None:
+        encoded = msgspec.msgpack.encode(instances)
+        while len(instances) > MAX_HISTORY or len(encoded) > MAX_HISTORY_BYTES:
+            # The first stays, because it says when the job started.
+            instances.remove(next(each for each in instances[1:] if each.ended_at is not None))
+            encoded = msgspec.msgpack.encode(instances)
+        self.encoded[record.id] = encoded
+        self._outbox.put_encoded(Table.HISTORY.key(record.id), encoded)

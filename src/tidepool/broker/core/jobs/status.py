@@ -1,0 +1,206 @@
+"""A job's or an array's status, as its owner sees it."""
+
+from math import ceil
+
+from msgspec.structs import replace
+
+from tidepool.broker.core.jobs.advice import way_to_save
+from tidepool.broker.core.jobs.family import Family
+from tidepool.broker.core.jobs.history import Histories
+from tidepool.broker.core.jobs.losses import losses_of
+from tidepool.broker.core.jobs.transitions import CANCELLED_BY_OWNER, HELD_BY_OWNER, dependency_failed
+from tidepool.broker.core.jobs.waits import Waits
+from tidepool.broker.core.placement.directory import Demand, Directory
+from tidepool.broker.core.placement.dispatch import Dispatcher
+from tidepool.broker.core.settings import Clock
+from tidepool.model.ids import HostName, task_of
+from tidepool.model.job import CUT_SHORT, FINAL_STATES, JobRecord, JobState, ResourceUse
+from tidepool.model.reasons import Reason
+from tidepool.model.spec import FILES, JobSpec, Resources
+from tidepool.model.units import format_duration
+from tidepool.model.views import HolderView, InstanceView, JobView
+
+MAY_LACK_OUTPUT = (
+    "the brokers lost writes while it ran, and `logs` will say if any of its output went with them"
+)
+# An array is in the first of these states that any of its jobs is in.
+_PRECEDENCE = (
+    JobState.RUNNING,
+    JobState.RESTORING,
+    JobState.FINISHING,
+    JobState.STRANDED,
+    JobState.QUEUED,
+    JobState.HELD,
+    JobState.FAILED,
+    JobState.CANCELLED,
+    JobState.SUCCEEDED,
+)
+# For records without a code, such as those of an array's jobs that never started
+_CODE_OF_WORDS = {
+    "": Reason.NONE,
+    HELD_BY_OWNER: Reason.HELD_BY_OWNER,
+    CANCELLED_BY_OWNER: Reason.CANCELLED_BY_OWNER,
+}
+
+
+class Viewer:
+    """Serves one request of one user, and works out each reason for a wait only once."""
+
+    def __init__(
+        self, histories: Histories, directory: Directory, dispatcher: Dispatcher, waits: Waits, clock: Clock
+    ) -> None:
+        self._histories = histories
+        self._directory = directory
+        self._dispatcher = dispatcher
+        self._waits = waits
+        self._clock = clock
+        self._reasons: dict[Demand, tuple[str, str]] = {}
+
+    def array(self, family: Family) -> JobView:
+        submission = family.submission
+        needs, time_limit = family.rest_limits
+        counts = {each: count for each in JobState if (count := family.counts.get(each))}
+        state = next(each for each in _PRECEDENCE if each in counts)
+        reason = ", ".join(f"{count:,} {each}" for each, count in counts.items())
+        code = ""
+        if family.rest_count and submission.rest is JobState.QUEUED:
+            code, why = self._why_queued(family, needs)
+            reason += f"; {why}"
+        elif family.rest_count and submission.held_for:
+            code, reason = Reason.DEPENDENCY_FAILED, f"{reason}; {dependency_failed(submission.held_for)}"
+        return JobView(
+            str(family.number),
+            submission.user,
+            submission.spec.name,
+            state,
+            reason,
+            submission.at,
+            needs,
+            time_limit,
+            counts,
+            reason_code=code,
+            checkpoint=submission.spec.checkpoint_kind,
+            campuses=submission.spec.campuses,
+        )
+
+    def job(self, family: Family, record: JobRecord) -> JobView:
+        submission, saved = family.submission, record.saved
+        code, reason = self._reason(family, record)
+        may_lack_end = record.may_lack_end or (
+            submission.may_lack_ends and record.state is JobState.CANCELLED
+        )
+        view = JobView(
+            record.id,
+            record.user,
+            submission.spec.name,
+            record.state,
+            reason,
+            submission.at,
+            record.needs,
+            record.time_limit,
+            epoch=record.epoch,
+            campus=record.campus,
+            saved_checkpoint=saved.checkpoint.number if saved else 0,
+            saved_at=saved.at if saved else None,
+            holders=() if record.state in FINAL_STATES else tuple(map(self._holder, record.holders)),
+            output_bytes=record.output.stdout.length + record.output.stderr.length,
+            output=record.output,
+            results=record.results,
+            exit_code=record.exit_code,
+            retries_used=record.failures,
+            reason_code=code,
+            checkpoint=submission.spec.checkpoint_kind,
+            campuses=submission.spec.campuses,
+            warning=MAY_LACK_OUTPUT if record.gaps or may_lack_end else "",
+            gaps=record.gaps,
+            may_lack_end=may_lack_end,
+        )
+        instances = [each for each in self._histories.of(record.id) if not each.on_trial]
+        if not instances:
+            return view
+        latest, use = instances[-1], record.use or ResourceUse()
+        view = replace(
+            view,
+            peak_memory=use.peak_memory or None,
+            peak_disk=use.peak_disk or None,
+            cpu_seconds=use.cpu_seconds or None,
+            started_at=instances[0].started_at,
+            save_cost=saved.cost if saved else None,
+            losses=losses_of(record, instances, self._clock.wall),
+        )
+        if record.state is JobState.FAILED and latest.cause in CUT_SHORT:
+            view = replace(view, results=None, partial=record.results)
+        if record.state in FINAL_STATES:
+            return replace(
+                view, host=latest.host, lab=latest.lab, campus=latest.campus, ended_at=latest.ended_at
+            )
+        return (
+            self._with_runner(view, record, latest, submission.spec_of(task_of(record.id)))
+            if record.runner
+            else view
+        )
+
+    def _with_runner(self, view: JobView, record: JobRecord, runner: InstanceView, spec: JobSpec) -> JobView:
+        offer = self._directory.lines[runner.host].offer
+        if is_on_old_host := bool(spec.snapshots and offer and offer.predates_snapshots):
+            view = replace(view, checkpoint=FILES)
+        if record.lost_at is None:
+            view = replace(view, host=runner.host, lab=runner.lab)
+        if spec.resume_end or (record.saved and record.saved.end):
+            return view
+        safe_at = max(runner.started_at, record.saved.captured_at if record.saved else 0.0)
+        at_risk = max(0.0, (record.lost_at or self._clock.wall) - safe_at)
+        if record.draft and record.drafted_at:
+            view = replace(view, draft_age_seconds=max(0.0, self._clock.wall - record.drafted_at))
+        if record.saved:
+            return replace(view, at_risk_seconds=at_risk)
+        warning = f"nothing is saved, so {format_duration(ceil(at_risk))} of work is at risk"
+        if sum(len(campus.labs) for campus in self._directory.campuses.values()) < 2:
+            warning += ": a checkpoint needs holders in two labs, and the pool has only one"
+        elif is_on_old_host:
+            warning += f": until {runner.host} is upgraded, it saves a job only at safe points"
+        elif not view.reason and (way := way_to_save(spec, at_risk)):
+            warning += f". {way}"
+        if not view.reason:
+            view = replace(view, reason=warning, reason_code=Reason.NOTHING_SAVED)
+        return replace(view, at_risk_seconds=at_risk, warning=warning)
+
+    def _holder(self, name: HostName) -> HolderView:
+        if (line := self._directory.lines.get(name)) is None:  # it joined in writes that the ledger lacks
+            return HolderView(name, "", "", False)
+        return HolderView(
+            name, line.lab, line.campus, self._dispatcher.state_as_known(line.campus, line.state).in_touch
+        )
+
+    def _reason(self, family: Family, record: JobRecord) -> tuple[str, str]:
+        """The code and the words."""
+        code = record.reason_code or _CODE_OF_WORDS.get(record.reason, Reason.OTHER)
+        if record.state in FINAL_STATES or record.state is JobState.HELD:
+            return code, record.reason
+        if record.campus is None:
+            return self._why_queued(family, record.needs)
+        if record.campus not in self._dispatcher.intakes:
+            why = (
+                f"no site controller serves {record.campus}, so it cannot be started or saved until one does"
+            )
+            if record.state is JobState.STRANDED and record.holders:
+                why += f". Its checkpoint is on {', '.join(record.holders)}"
+            return Reason.NO_CONTROLLER, why
+        if record.pending_hold:
+            return (
+                Reason.SAVING_BEFORE_HOLD,
+                f"It is being saved, and will then be held. {record.reason}".strip(),
+            )
+        if record.awaits_turn:
+            return self._why_queued(family, record.needs)
+        if record.runner is None and not record.reason:
+            return Reason.PREPARING, f"{record.campus} is preparing a host for it"
+        return code, record.reason
+
+    def _why_queued(self, family: Family, needs: Resources) -> tuple[str, str]:
+        if family.submission.is_waiting:
+            return Reason.WAITING_FOR_JOBS, f"waiting for {family.awaited or 'other jobs'} to succeed"
+        demand = family.demand(needs)
+        if demand not in self._reasons:
+            self._reasons[demand] = self._waits.explain(family.submission.user, demand)
+        return self._reasons[demand]

@@ -1,0 +1,1 @@
+"""Which campus gets a job, and which controller gets a campus."""

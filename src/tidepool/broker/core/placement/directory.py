@@ -1,0 +1,225 @@
+"""Every enrolled host as its controller last described it, indexed for "would this job fit there?".
+
+Only offers are durable, so that a job too large for the pool is refused even while the hosts are off.
+"""
+
+from collections import Counter
+from collections.abc import Iterable, Iterator
+from dataclasses import dataclass, field
+from typing import TypeVar
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from tidepool.broker.core.outbox import Outbox
+from tidepool.broker.core.schema import LedgerRows, Submission, Table, is_oversized
+from tidepool.model.campuses import Campuses, allows
+from tidepool.model.flavours import Flavour
+from tidepool.model.fleet import HostInfo, HostState, Offer, Room
+from tidepool.model.ids import CampusName, HostName, LabName
+from tidepool.model.spec import Resources
+from tidepool.model.views import Member
+
+Counted = TypeVar("Counted")
+
+MAX_REMEMBERED_MISFITS = 10_000
+DATA_STEP_BYTES = 64 << 20
+
+
+class Demand(Struct, frozen=True, cache_hash=True):
+    """All of a job that decides where it can run."""
+
+    needs: Resources
+    architecture: str
+    runtime: str
+    labels: tuple[str, ...]
+    flavour: Flavour | None = None
+    features: tuple[str, ...] = ()
+    data_disk: int = 0  # rounded up, since a user's queue has room for only so many different demands
+    home: CampusName | None = None  # of a released job with a checkpoint, which only that campus can start
+    campuses: Campuses = ()
+
+    @classmethod
+    def of(cls, submission: Submission, needs: Resources) -> "Demand":
+        spec = submission.spec
+        data_disk = submission.data_disk + -submission.data_disk % DATA_STEP_BYTES
+        asked = spec.architecture, spec.runtime, spec.labels, spec.flavour, submission.features
+        return cls(needs, *asked, data_disk, campuses=spec.campuses)
+
+    def suited_by(self, offer: Offer) -> bool:
+        return offer.can_run(self)
+
+    def met_by(self, offer: Offer) -> bool:
+        has_disk = self.needs.disk + self.data_disk <= offer.total.disk
+        return has_disk and self.needs.within(offer.total) and self.suited_by(offer)
+
+    def fits_but_for_disk(self, room: Room) -> bool:
+        return (
+            room.slots > 0 and self.needs.cores <= room.free.cores and self.needs.memory <= room.free.memory
+        )
+
+    def has_disk_in(self, room: Room) -> bool:
+        """A released job's own copy may be what takes the disk, and its campus allows for that."""
+        return self.home is not None or self.needs.disk + self.data_disk <= room.free.disk
+
+    def left_of(self, room: Room) -> Room:
+        needs, free = self.needs, room.free
+        disk = free.disk - needs.disk - self.data_disk
+        return Room(room.slots - 1, Resources(free.memory - needs.memory, disk, free.cores - needs.cores))
+
+
+@dataclass
+class CampusHosts:
+    labs: set[LabName] = field(default_factory=set)
+    census: Counter[tuple[Offer | None, HostState, bool]] = field(default_factory=Counter)  # last: is drained
+    slots: int = 0  # of ready hosts
+    free_slots: int = 0
+    free: dict[Offer, dict[HostName, Room]] = field(default_factory=dict)  # unreserved, with a free slot
+    misfits: set[Demand] = field(default_factory=set)  # known to fit none of those
+    lent_hosts: Counter[LabName] = field(default_factory=Counter)  # ready, and not drained
+    lent_slots: Counter[LabName] = field(default_factory=Counter)
+
+    def hosts_for(self, demand: Demand) -> Iterator[tuple[HostName, Room]]:
+        """Those that have the cores and the memory for such a job now."""
+        if demand in self.misfits:
+            return
+        found = False
+        for offer, rooms in self.free.items():
+            if demand.met_by(offer):
+                for name, room in rooms.items():
+                    if demand.fits_but_for_disk(room):
+                        found = True
+                        yield name, room
+        if not found:
+            if len(self.misfits) >= MAX_REMEMBERED_MISFITS:
+                self.misfits.clear()
+            self.misfits.add(demand)
+
+    def count(self, line: HostInfo, change: int, is_drained: bool, is_reserved: bool) -> None:
+        tally(self.census, (line.offer, line.state, is_drained), change)
+        offer, room = line.offer, line.room
+        if line.state is not HostState.READY or offer is None or room is None:
+            return
+        self.slots += change * offer.slots
+        self.free_slots += change * max(0, room.slots)
+        if is_drained:
+            return
+        tally(self.lent_hosts, line.lab, change)
+        tally(self.lent_slots, line.lab, change * offer.slots)
+        if room.slots <= 0 or line.is_promised or is_reserved:
+            return
+        if change > 0:
+            self.free.setdefault(offer, {})[line.name] = room
+            self.misfits -= {d for d in self.misfits if d.fits_but_for_disk(room) and d.met_by(offer)}
+        else:
+            del self.free[offer][line.name]
+            if not self.free[offer]:
+                del self.free[offer]
+
+
+class Directory:
+    def __init__(
+        self, snapshot: LedgerRows, outbox: Outbox, hosts: Iterable[Member], drained: Iterable[str] = ()
+    ) -> None:
+        self._outbox = outbox
+        self._drained = frozenset(drained)
+        self.lines: dict[HostName, HostInfo] = {}
+        self.campuses: dict[CampusName, CampusHosts] = {}
+        self.offers: Counter[Offer] = Counter()  # of unrevoked hosts
+        self.freed: set[HostName] = set()  # where a slot has come free, since dispatch last emptied this
+        self.reserved: dict[HostName, None] = {}  # see reservations.py
+        offers = dict(snapshot.rows(Table.OFFER, Offer))
+        for host in hosts:
+            self.enrol(host, offers.get(host.name))
+
+    def enrol(self, host: Member, offer: Offer | None = None) -> HostInfo:
+        """Takes in a new host, a replacement or a revocation."""
+        line = self.lines.get(host.name)
+        if line is None or host.revoked or line.enrolment != host.enrolment:
+            state, offer = (
+                HostState.REVOKED if host.revoked else HostState.AWAY,
+                line.offer if line else offer,
+            )
+            line = HostInfo(
+                host.name, host.campus, host.lab or "", state, offer=offer, enrolment=host.enrolment
+            )
+        self.campuses.setdefault(line.campus, CampusHosts()).labs.add(line.lab)
+        self._set(line)
+        return line
+
+    def report(self, campus: CampusName, line: HostInfo) -> HostInfo | None:
+        """Takes in a controller's line, and returns it as corrected, or None if it is refused."""
+        known = self.lines.get(line.name)
+        if known is None or known.campus != campus or HostState.REVOKED in (known.state, line.state):
+            return None
+        if (line.campus, line.lab, line.enrolment) != (campus, known.lab, known.enrolment) or not line.offer:
+            offer = line.offer or known.offer
+            line = replace(line, campus=campus, lab=known.lab, offer=offer, enrolment=known.enrolment)
+        if line.offer and line.offer != known.offer:
+            if is_oversized(line.offer):
+                return None
+            self._outbox.boundary()
+            self._outbox.put(Table.OFFER.key(line.name), line.offer)
+        self._set(line)
+        return line
+
+    def offers_on(self, campuses: Campuses) -> Counter[Offer]:
+        """As `offers`, for a job that is bound to those."""
+        if not campuses:
+            return self.offers
+        offers: Counter[Offer] = Counter()
+        for name, hosts in self.campuses.items():
+            for (offer, state, _), count in hosts.census.items() if allows(campuses, name) else ():
+                if offer and state is not HostState.REVOKED:
+                    offers[offer] += count
+        return offers
+
+    def usable(self, host: HostName) -> HostInfo | None:
+        """The host's line, if it is enrolled and not revoked."""
+        line = self.lines.get(host)
+        return line if line and line.state is not HostState.REVOKED else None
+
+    def set_drained(self, names: Iterable[str]) -> None:
+        """`names` are all the labs and hosts that are drained from now on."""
+        drained = frozenset(names)
+        changed = drained ^ self._drained
+        lines = [line for line in self.lines.values() if line.name in changed or line.lab in changed]
+        for line in lines:
+            self._count(line, -1)
+        self._drained = drained
+        for line in lines:
+            self._count(line, +1)
+
+    def set_reserved(self, host: HostName, is_reserved: bool) -> None:
+        self._count(self.lines[host], -1)
+        if is_reserved:
+            self.reserved[host] = None
+        else:
+            del self.reserved[host]
+        self._count(self.lines[host], +1)
+
+    def _set(self, line: HostInfo) -> None:
+        if old := self.lines.get(line.name):
+            self._count(old, -1)
+            if _free_slots(line) > _free_slots(old):
+                self.freed.add(line.name)
+        self.lines[line.name] = line
+        self._count(line, +1)
+
+    def is_drained(self, line: HostInfo) -> bool:
+        return line.name in self._drained or line.lab in self._drained
+
+    def _count(self, line: HostInfo, change: int) -> None:
+        self.campuses[line.campus].count(line, change, self.is_drained(line), line.name in self.reserved)
+        if line.offer and line.state is not HostState.REVOKED:
+            tally(self.offers, line.offer, change)
+
+
+def _free_slots(line: HostInfo) -> int:
+    return line.room.slots if line.room and line.state is HostState.READY else 0
+
+
+def tally(counter: Counter[Counted], key: Counted, change: int) -> None:
+    counter[key] += change
+    if not counter[key]:
+        del counter[key]

@@ -1,0 +1,117 @@
+"""The brokers' part of each uplink: bookings for their ledger and forwarding, and what is left for vaults."""
+
+from collections import Counter
+from collections.abc import Mapping
+from dataclasses import dataclass
+from math import exp, inf
+from typing import NamedTuple
+
+from msgspec import Struct
+
+from tidepool.broker.core.accounts.members import Members
+from tidepool.broker.core.placement.assignments import Assignments
+from tidepool.broker.core.placement.dispatch import Dispatcher
+from tidepool.broker.core.settings import Clock
+from tidepool.model.ids import CampusName
+from tidepool.model.views import Role
+from tidepool.policy.links import left_for_vaults, rate_for_forwarding, rate_for_ledger
+
+ASK_SECONDS = 0.25  # how often a vault asks for its shares while it uses any
+CLAIM_SECONDS = 4 * ASK_SECONDS
+CATCH_UP_LEASE_SECONDS = 3.0
+AVERAGE_SECONDS = 2.0  # over which the rate of forwarded bytes is taken
+HOLD_SECONDS = 3.0  # a booking rises at once, and falls when it has been too high for this long
+
+
+class Way(NamedTuple):
+    """One direction of a campus's uplink."""
+
+    campus: CampusName
+    inward: bool
+
+
+class Shares(Struct, frozen=True):
+    rates: tuple[tuple[Way, int], ...]  # bytes a second that the asking vault may move
+    campuses: dict[str, CampusName]  # of the brokers
+
+
+@dataclass
+class _Forwarding:
+    rate: float = 0.0  # a moving average
+    booked: int = 0
+    needed_at: float = -inf  # when all of that last was
+
+
+class UplinkDivider:
+    def __init__(
+        self, members: Members, assignments: Assignments, dispatcher: Dispatcher, clock: Clock
+    ) -> None:
+        self._members = members
+        self._assignments = assignments
+        self._dispatcher = dispatcher
+        self._clock = clock
+        self._claims: dict[str, tuple[float, tuple[Way, ...]]] = {}
+        self._catch_up: dict[Way, int] = {}
+        self._catch_up_until = -inf
+        self._forwarding: dict[Way, _Forwarding] = {}
+        self._counted_at = clock.now
+
+    def book_forwarded(self, leader: str, counts: Mapping[str, tuple[int, int]]) -> None:
+        """Has the controllers keep free what followers' requests and their answers take, as none may wait.
+
+        `counts` are those bytes since the last call, by follower. Call it several times a second.
+        """
+        now, campuses = self._clock.now, self._campuses() if counts else {}
+        kept, self._counted_at = exp((self._counted_at - now) / AVERAGE_SECONDS), now
+        crossed: Counter[Way] = Counter()
+        for follower, (asked, answered) in counts.items():
+            if (here := campuses.get(leader)) and (there := campuses.get(follower, here)) != here:
+                crossed.update({Way(there, False): asked, Way(here, True): asked})
+                crossed.update({Way(here, False): answered, Way(there, True): answered})
+        for way in crossed.keys() | self._forwarding.keys():
+            each = self._forwarding.setdefault(way, _Forwarding())
+            each.rate = each.rate * kept + crossed[way] / AVERAGE_SECONDS
+            needed = rate_for_forwarding(self._members.plan(way.campus), each.rate)
+            if needed >= each.booked or now >= each.needed_at + HOLD_SECONDS:
+                each.booked, each.needed_at = needed, now
+        self._reserve()
+
+    def book_catch_up(self, broker: str) -> int:
+        """Has the controllers keep a rate free, from each other broker's campus to that one's. 0 for none."""
+        campuses = self._campuses()
+        if (home := campuses.get(broker)) is None or not (others := set(campuses.values()) - {home}):
+            return 0
+        rate = min(rate_for_ledger(self._members.plan(campus)) for campus in campuses.values())
+        self._catch_up_until = self._clock.now + CATCH_UP_LEASE_SECONDS
+        self._catch_up = {Way(home, True): rate} | {Way(other, False): rate for other in others}
+        self._reserve()
+        return rate
+
+    def share(self, broker: str, using: tuple[Way, ...]) -> Shares:
+        """The vaults that use a way get equal parts. One that does not is told the part that it would get."""
+        self._reserve()
+        campuses = self._campuses()
+        self._claims[broker] = (self._clock.now, using)
+        rivals: Counter[Way] = Counter()
+        for name in campuses.keys() - {broker}:
+            at, ways = self._claims.get(name, (-inf, ()))
+            rivals.update(ways if self._clock.now < at + CLAIM_SECONDS else ())
+        rates = []
+        for campus in sorted({*campuses.values(), *(plan.name for plan in self._assignments.plans())}):
+            intake = self._dispatcher.intakes.get(campus)
+            taken = intake.load.uplink_granted if intake else (0, 0)
+            for way in (Way(campus, False), Way(campus, True)):
+                left = left_for_vaults(self._members.plan(campus), taken[way.inward])
+                rates.append((way, int(left / (1 + rivals[way]))))
+        return Shares(tuple(rates), campuses)
+
+    def _reserve(self) -> None:
+        rates = Counter({way: each.booked for way, each in self._forwarding.items() if each.booked})
+        if self._clock.now <= self._catch_up_until:
+            rates.update(self._catch_up)
+        self._assignments.reserve(
+            {campus: (rates[Way(campus, False)], rates[Way(campus, True)]) for campus, _ in rates}
+        )
+
+    def _campuses(self) -> dict[str, CampusName]:
+        return {member.name: member.campus for member in self._members.of_role(Role.BROKER)}

@@ -1,0 +1,84 @@
+"""An administrator's acceptance of a ledger that has lost writes (rule 15). It runs while no broker leads.
+
+The lost writes may have issued ids, generations, epochs and versions, so each of these skips far ahead.
+"""
+
+from collections.abc import Iterable
+
+import msgspec
+from msgspec.structs import replace
+
+from tidepool.broker.core.accounts.storage import LOST_JOBS, UPLOAD_COUNTER
+from tidepool.broker.core.jobs import transitions
+from tidepool.broker.core.jobs.records import SUBMISSION_COUNTER
+from tidepool.broker.core.outbox import WITHDRAWAL_COUNTER
+from tidepool.broker.core.schema import (
+    MAX_REPORTED_BYTES,
+    ONLY,
+    Floors,
+    Halt,
+    LedgerRows,
+    SkippedNumbers,
+    Table,
+)
+from tidepool.model.errors import Code, TidepoolError
+from tidepool.model.job import EPOCHS_PER_ERA, FINAL_STATES, SEQUENCES_PER_ERA, JobRecord, JobState
+from tidepool.model.reasons import Reason
+
+# Each recovery opens an era. The era is read off the highest sequence seen, a witness's included, so it rises
+# even if the ledger has lost an earlier recovery too.
+NUMBERS_PER_ERA = 10**9
+RECORDS_PER_BATCH = (900 << 10) // MAX_REPORTED_BYTES
+
+
+def recover(
+    pairs: Iterable[tuple[str, bytes]], *, even_if_running: bool = False
+) -> list[dict[str, bytes | None]]:
+    """Batches to commit in order. Only the last lifts the halt, so a recovery can be repeated."""
+    snapshot = LedgerRows(pairs)
+    halt = snapshot.row(Table.HALT, ONLY, Halt)
+    if halt is None and not even_if_running:
+        raise TidepoolError(Code.CONFLICT, "The broker has not halted, so there is nothing to recover.")
+    shown = halt.shown_sequence if halt else 0
+    sequences = (sequence for _, sequence in snapshot.rows(Table.TERM, int))
+    era = max(shown, snapshot.floors().sequence, *sequences) // SEQUENCES_PER_ERA + 1
+    floors = Floors(
+        era * SEQUENCES_PER_ERA, era * NUMBERS_PER_ERA, era * EPOCHS_PER_ERA, era * NUMBERS_PER_ERA
+    )
+    rows = _job_rows(snapshot, floors)
+    batches = [
+        dict(rows[start : start + RECORDS_PER_BATCH]) for start in range(0, len(rows), RECORDS_PER_BATCH)
+    ]
+    return [*batches, _last_batch(snapshot, floors, era)]
+
+
+def _job_rows(snapshot: LedgerRows, floors: Floors) -> list[tuple[str, bytes | None]]:
+    rows: list[tuple[str, bytes | None]] = []
+    decode = msgspec.msgpack.Decoder(JobRecord | None).decode
+    for job, value in snapshot.raw(Table.JOB).items():
+        record: JobRecord | None = decode(value)
+        if record and not record.is_settled:
+            if record.state is not JobState.HELD and record.state not in FINAL_STATES:
+                record = transitions.closed(
+                    record,
+                    transitions.waiting_state(record),
+                    transitions.RECOVERED,
+                    code=Reason.LEDGER_RECOVERED,
+                )
+            record = replace(record, version=floors.version, last_epoch=floors.epoch)
+            rows.append((Table.JOB.key(job), msgspec.msgpack.encode(record)))
+    return rows
+
+
+def _last_batch(snapshot: LedgerRows, floors: Floors, era: int) -> dict[str, bytes | None]:
+    batch = {Table.HALT.key(ONLY): None, Table.FLOORS.key(ONLY): msgspec.msgpack.encode(floors)}
+    skipped, step = SkippedNumbers(snapshot), era * NUMBERS_PER_ERA
+    for counter in (SUBMISSION_COUNTER, UPLOAD_COUNTER, WITHDRAWAL_COUNTER):
+        last = snapshot.row(Table.COUNTER, counter, int) or 0
+        # Withdrawals are compared by age, so those of a later era are higher, whichever ledger it began from.
+        new = max(last, step) if counter == WITHDRAWAL_COUNTER else last + step
+        batch[Table.COUNTER.key(counter)] = msgspec.msgpack.encode(new)
+        batch.update(skipped.widen(counter, last, new))
+        if counter == SUBMISSION_COUNTER:
+            batch.update(skipped.add(LOST_JOBS, last, new))
+    return batch

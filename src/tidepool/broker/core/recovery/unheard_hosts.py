@@ -1,0 +1,72 @@
+"""Holds jobs while a host that is off may have a later save than a recovered ledger knows of (P2).
+
+Once a job has committed anew, a later save from before the recovery can no longer be taken back.
+"""
+
+from collections.abc import Iterable
+
+from tidepool.broker.core.accounts.members import Members
+from tidepool.broker.core.jobs.control import Control
+from tidepool.broker.core.outbox import Outbox
+from tidepool.broker.core.schema import ONLY, LedgerRows, Sweep, Table
+from tidepool.model.ids import HostName
+from tidepool.model.job import JobState
+from tidepool.model.views import Role
+
+MAY_HAVE_SAVED = (
+    "the pool went back to an earlier ledger, and a host that has been off since may have a later save of "
+    "this job. It goes on once every host has connected. To go on without that save, run `tidepool release`."
+)
+MAY_HAVE_JOINED = (
+    "the pool went back to a ledger of an earlier release, and a host that has joined since may have a later "
+    "save of this job. Run `tidepool release` once every host is on."
+)
+
+
+class UnheardHosts:
+    def __init__(self, snapshot: LedgerRows, outbox: Outbox, members: Members, control: Control) -> None:
+        self._outbox = outbox
+        self._members = members
+        self._control = control
+        self._names = set(snapshot.raw(Table.UNHEARD))
+        self._are_joins_logged = bool(snapshot.raw(Table.JOINS))
+        if snapshot.is_empty:
+            self.note_logging(by_all=True)
+
+    def note_logging(self, *, by_all: bool) -> None:
+        """Whether every broker logs joins. A ledger that may have lost some keeps what was true of it."""
+        outbox = self._outbox
+        if by_all == self._are_joins_logged or outbox.halt or outbox.doubt.explain():
+            return
+        self._are_joins_logged = by_all
+        if by_all:
+            outbox.put(Table.JOINS.key(ONLY), True)
+        else:
+            outbox.delete(Table.JOINS.key(ONLY))
+
+    def hold_jobs(self) -> None:
+        """Every job, as even one that was queued may have run on any campus since."""
+        if not self._are_joins_logged:  # so no roll of hosts is known to be whole
+            self._control.sweep_all(Sweep(JobState.HELD, reason=MAY_HAVE_JOINED))
+            return
+        for host in self._members.of_role(Role.HOST):
+            if not host.revoked:
+                self._outbox.boundary()
+                self._names.add(host.name)
+                self._outbox.put(Table.UNHEARD.key(host.name), True)
+        if self._names:
+            self._control.sweep_all(Sweep(JobState.HELD, reason=MAY_HAVE_SAVED, is_provisional=True))
+
+    def hear(self, hosts: Iterable[HostName]) -> None:
+        """The jobs are released first, so that the next leader repeats what this one did not finish."""
+        heard = self._names.intersection(hosts)
+        if heard and heard == self._names:
+            self._control.sweep_all(Sweep(JobState.QUEUED, is_provisional=True))
+        for name in sorted(heard):
+            self._outbox.boundary()
+            self._names.remove(name)
+            self._outbox.delete(Table.UNHEARD.key(name))
+
+    def tick(self) -> None:
+        if all(host and host.revoked for host in map(self._members.get, self._names)):
+            self.hear(self._names)

@@ -1,0 +1,190 @@
+"""A checkpoint as its runner has it: a manifest, and the pages that have changed since its base."""
+
+from __future__ import annotations
+
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass
+from functools import partial
+
+from msgspec.structs import replace
+
+from tidepool.checkpoint.capture import native
+from tidepool.checkpoint.capture.blocks import verified
+from tidepool.checkpoint.capture.encoder import Changes, best_frame
+from tidepool.checkpoint.capture.held import HeldPages, Holding
+from tidepool.checkpoint.capture.imprint import Imprint
+from tidepool.checkpoint.capture.shifts import ShiftFinder
+from tidepool.checkpoint.errors import NoBase
+from tidepool.checkpoint.tables.arrays import BLOCK_PAGES, PAGE, Array, batches, np, to_flags, to_masks
+from tidepool.checkpoint.tables.manifest import Manifest
+from tidepool.checkpoint.wire import codec
+from tidepool.checkpoint.wire.messages import (
+    MAX_FRAME_ROWS,
+    PLAIN_FRAME_PAGES,
+    SHORT_FRAME_ROWS,
+    Encoding,
+    Frame,
+    Offer,
+    encode,
+)
+from tidepool.model.job import Checkpoint
+
+_SAMPLE_FRAMES = 6
+_SAMPLE_BLOCKS = 64
+_FRAME_SHAPE = PLAIN_FRAME_PAGES + BLOCK_PAGES, PAGE
+
+
+@dataclass
+class Ancestor:
+    """An earlier checkpoint that a delta can be made from."""
+
+    manifest: Manifest
+    sources: Array  # for each row of the snapshot, the row here that it descends from, or -1
+    dirty: Array  # and a bit for each of its pages that has changed since
+    imprint: Imprint | None = None  # for finding data that has moved
+    holding: Holding | None = None  # for XOR
+
+    def then(self, formers: Array, changed: Array) -> Ancestor:
+        """The same checkpoint, as the next capture sees it."""
+        sources = np.append(self.sources, np.int32(-1))[formers]
+        dirty = np.append(self.dirty, np.uint16(0))[formers]
+        return Ancestor(self.manifest, sources, dirty | changed, self.imprint, self.holding)
+
+
+class SealedCapture:
+    """A `Source`. Its pages are free once nothing refers to it."""
+
+    def __init__(
+        self, imprint: Imprint, holding: Holding, ancestors: list[Ancestor], held: HeldPages, key: native.Key
+    ) -> None:
+        """Every page that has changed since any of `ancestors` is held."""
+        self.manifest = imprint.manifest
+        self.is_whole = len(holding.used) * PAGE == self.manifest.page_bytes
+        self.held, self.key, self.imprint, self.holding = held, key, imprint, holding
+        self._ancestors = ancestors  # the oldest first
+        self._offers: dict[Checkpoint, Offer] = {}
+        self._new_rows: dict[Checkpoint, tuple[Array, Array]] = {}  # with the pages that each sends
+        self._sampled: dict[tuple[Checkpoint, int, int], Frame] = {}  # by base, first row and length
+
+    def delta(self, have: Sequence[Checkpoint], most_rows: int) -> tuple[Offer, Iterator[Frame]] | None:
+        for base in reversed(self._ancestors):
+            if base.manifest.checkpoint in have:
+                work = self._batches(base, most_rows)
+                return self._offer(base, work), self._frames(base, work)
+        return None
+
+    def whole(self, rows: Array) -> Iterator[Frame]:
+        if (self.manifest.present(rows) & (self.holding.slots[rows] == 0)).any():
+            raise NoBase
+        return self._whole(rows)
+
+    def changed_bytes(self, base: Ancestor | None) -> int:
+        """Those pages need not be held."""
+        return self._page_bytes(base, self._batches(base)) if base else self.manifest.page_bytes
+
+    def delta_size(self, checkpoint: Checkpoint | None) -> int | None:
+        """On the wire. A large one is estimated from a sample of its frames."""
+        base = next((each for each in self._ancestors if each.manifest.checkpoint == checkpoint), None)
+        if not (base and checkpoint):
+            return None
+        work = self._batches(base)
+        offer, step = self._offer(base, work), max(len(work) / _SAMPLE_FRAMES, 1)
+        sample = [work[int(step * (turn + 0.5))] for turn in range(min(len(work), _SAMPLE_FRAMES))]
+        wire_bytes = page_bytes = 0
+        for frame in self._frames(base, sample):
+            wire_bytes += codec.wire_bytes(frame)
+            page_bytes += sum(mask.bit_count() for mask in frame.sent) * PAGE
+            if frame.encoding is not Encoding.RAW:
+                self._sampled[checkpoint, frame.rows[0], len(frame.rows)] = frame
+        return len(encode(offer)) + wire_bytes * max(offer.disk_bytes, 1) // max(page_bytes, 1)
+
+    def size(self, packing: float) -> tuple[int, float]:
+        """A first copy's size on the wire, and its pages' share that is left by compression.
+
+        That comes from a sample if all are held, and otherwise from the last and what has been added.
+        """
+        manifest = self.manifest
+        if self.is_whole and len(manifest):
+            stops = np.cumsum(manifest.page_counts)
+            spots = np.linspace(0, stops[-1] - 1, _SAMPLE_BLOCKS)
+            rows = np.unique(np.searchsorted(stops, spots, side="right"))
+            if stops[-1] <= _SAMPLE_BLOCKS * BLOCK_PAGES:
+                rows = np.arange(len(stops))
+            buffer = np.empty((int(manifest.page_counts[rows].sum()), PAGE), np.uint8)
+            sample = self.read(self.imprint, self.holding, rows, manifest.present(rows), buffer)
+            packing = len(codec.compress(sample.reshape(-1).data)) / sample.nbytes
+        elif self._ancestors and len(used := self.holding.used):
+            grown = max(1 - self._ancestors[-1].manifest.page_bytes / manifest.page_bytes, 0)
+            slots = used[:: len(used) // _SAMPLE_BLOCKS + 1]
+            sample = self.held.read(slots, np.empty((len(slots), PAGE), np.uint8))
+            packing += grown * (len(codec.compress(sample.reshape(-1).data)) / sample.nbytes - packing)
+        return len(codec.offer_of(manifest).manifest) + int(packing * manifest.page_bytes), packing
+
+    def read(self, imprint: Imprint, holding: Holding, rows: Array, flags: Array, to: Array) -> Array:
+        slots = holding.slots[rows][flags]
+        return verified(
+            self.held, self.key, partial(self.held.read, slots, to), imprint.prints_of(rows, flags)
+        )
+
+    def _whole(self, rows: Array) -> Iterator[Frame]:
+        work = batches(rows, self.manifest.page_counts[rows], PLAIN_FRAME_PAGES, SHORT_FRAME_ROWS)
+        buffer = np.empty(_FRAME_SHAPE, np.uint8)
+        for some in work:
+            present = self.manifest.present(some)
+            pages = self.read(self.imprint, self.holding, some, present, buffer)
+            yield codec.plain_frame(some.tolist(), [-1] * len(some), to_masks(present).tolist(), pages)
+
+    def _sent(self, base: Ancestor, rows: Array) -> Array:
+        sent: Array = to_flags(base.dirty[rows]) & self.manifest.present(rows)
+        return sent
+
+    def _batches(self, base: Ancestor, most_rows: int = MAX_FRAME_ROWS) -> list[Array]:
+        """Of the rows whose content the base has under no name."""
+        if (name := base.manifest.checkpoint) not in self._new_rows:
+            rows = np.flatnonzero(base.dirty)
+            rows = rows[base.manifest.rows_named(self.manifest.names[rows]) < 0]
+            self._new_rows[name] = rows.astype(np.int32), self._sent(base, rows).sum(axis=1, dtype=np.int32)
+        return list(batches(*self._new_rows[name], PLAIN_FRAME_PAGES, most_rows))
+
+    def _page_bytes(self, base: Ancestor, work: list[Array]) -> int:
+        return int(self._sent(base, np.concatenate(work)).sum()) * PAGE if work else 0
+
+    def _offer(self, base: Ancestor, work: list[Array]) -> Offer:
+        if (name := base.manifest.checkpoint) not in self._offers:
+            self._offers[name] = replace(
+                codec.offer_of(self.manifest, base.manifest), disk_bytes=self._page_bytes(base, work)
+            )
+        return self._offers[name]
+
+    def _frames(self, base: Ancestor, work: list[Array]) -> Iterator[Frame]:
+        buffer, former = np.empty(_FRAME_SHAPE, np.uint8), np.empty(_FRAME_SHAPE, np.uint8)
+        read_base = partial(self._read_base, base)
+        shifts = ShiftFinder(base.imprint, self.key, read_base) if base.imprint else None
+        for rows in work:
+            if frame := self._sampled.get((base.manifest.checkpoint, int(rows[0]), len(rows))):
+                yield frame
+                continue
+            sent, sources = self._sent(base, rows), base.sources[rows]
+            pages = self.read(self.imprint, self.holding, rows, sent, buffer)
+            changes = Changes(rows, sources, self.manifest.present(rows), sent, pages)
+            yield best_frame(changes, self._former_pages(base, changes, former), shifts)
+
+    def _former_pages(self, base: Ancestor, changes: Changes, to: Array) -> Array | None:
+        """The sent pages as they were, if all are known."""
+        known = changes.sources >= 0
+        if not (base.holding and known.any()):
+            return None
+        flags = changes.sent[known] & base.manifest.present(changes.sources[known])
+        pages = self._read_base(base, changes.sources[known], flags, to)
+        if pages is None or len(pages) == len(changes.pages):
+            return pages
+        spread, were_there = np.zeros_like(changes.pages), np.zeros_like(changes.sent)
+        were_there[known] = flags
+        spread[were_there[changes.sent]] = pages
+        return spread
+
+    def _read_base(self, base: Ancestor, rows: Array, flags: Array, to: Array | None = None) -> Array | None:
+        if not ((holding := base.holding) and base.imprint and holding.slots[rows][flags].all()):
+            return None
+        to = np.empty((int(flags.sum()), PAGE), np.uint8) if to is None else to
+        return self.read(base.imprint, holding, rows, flags, to)

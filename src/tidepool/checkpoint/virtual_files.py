@@ -1,0 +1,88 @@
+"""Files that a checkpoint has beside those of its directory: memory, the host's files, and attributes.
+
+They are never on the runner's disk. A capture reads them from descriptors, and a restore from the copy store.
+Each is named FOLDER/NAME, with one of `FOLDERS`.
+"""
+
+from __future__ import annotations
+
+import os
+from abc import ABC, abstractmethod
+from collections.abc import Iterator, Mapping, Sequence
+from dataclasses import dataclass
+from typing import TypeAlias, TypeVar
+
+import msgspec
+
+from tidepool.checkpoint.disk.pages import write_all
+from tidepool.checkpoint.tables.arrays import Array
+from tidepool.model.errors import Code, TidepoolError
+
+T = TypeVar("T")
+FOLDERS = ("attributes", "host", "memory")
+Pieces: TypeAlias = Sequence[tuple[int, bytes]]  # of a file, each with its offset, in order
+
+
+@dataclass(frozen=True)
+class Extract:
+    """A carried file, as part of an open one. The capture may move its position, and does not close it."""
+
+    descriptor: int
+    size: int
+    start: int = 0  # where it begins in the open file
+    pages: Array | None = None  # the numbers of the only pages to read, in order. The rest count as zeros.
+    process: int = 0  # if the file is its memory, which is then read more cheaply
+    shared: Array | None = None  # those of `pages` that another process may have too
+
+    def whole(self) -> Pieces:
+        """Of a small one."""
+        return [(0, os.pread(self.descriptor, self.size, self.start))]
+
+
+class VirtualFile(ABC):
+    """Those of a saved checkpoint. The methods block, verify what they read, and raise `TidepoolError`."""
+
+    sizes: Mapping[str, int]  # by name. Like the content, they come from another host and prove nothing.
+    is_hollow = False  # most of the content is missing, so the job must never run from it
+    bytes_read = 0  # roughly, as a sign of progress
+
+    def runs(self, name: str, start: int = 0, stop: int | None = None) -> Iterator[tuple[int, memoryview]]:
+        """What is not zeros between those offsets: each run's offset and content, in order."""
+        size = self._size(name)
+        stop = size if stop is None else min(stop, size)
+        for offset, content in self._runs_over(name, start, stop) if start < stop else ():
+            first, last = max(offset, start), min(offset + len(content), stop)
+            if first < last:
+                self.bytes_read += last - first
+                yield first, content[first - offset : last - offset]
+
+    def decode(self, name: str, kind: type[T], most_bytes: int) -> T:
+        """One that is msgpack."""
+        if (size := self._size(name)) > most_bytes:
+            raise malformed(f"its {name} is too long")
+        content = bytearray(size)
+        for offset, run in self.runs(name):
+            content[offset : offset + len(run)] = run
+        try:
+            return msgspec.msgpack.decode(content, type=kind)
+        except (msgspec.DecodeError, UnicodeError, RecursionError):
+            raise malformed(f"its {name} cannot be read") from None
+
+    def write(self, name: str, descriptor: int) -> None:
+        """Fills an empty file."""
+        os.ftruncate(descriptor, self._size(name))
+        for offset, content in self.runs(name):
+            write_all(descriptor, content, offset)
+
+    @abstractmethod
+    def _runs_over(self, name: str, start: int, stop: int) -> Iterator[tuple[int, memoryview]]:
+        """As `runs`, but they may reach further."""
+
+    def _size(self, name: str) -> int:
+        if name not in self.sizes:
+            raise malformed(f"it lacks {name[:200]!r}")
+        return self.sizes[name]
+
+
+def malformed(why: str) -> TidepoolError:
+    return TidepoolError(Code.INVALID, f"The snapshot is malformed: {why}.")

@@ -1,0 +1,59 @@
+"""All of a host's runtimes behind one interface. Each job gets the one that it names."""
+
+import os
+from collections.abc import Awaitable, Callable
+from contextlib import AbstractAsyncContextManager
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from tidepool.drivers.exit.runtime import ProcessRuntime
+from tidepool.drivers.interface import Launch, Runtime, Sandbox
+from tidepool.drivers.sandbox import memory_folders
+from tidepool.drivers.sandbox.guards.host_disk import FASTEST_MEMORY_FILL_BYTES_A_SECOND, HostDisk
+from tidepool.drivers.snapshot.runtime import SnapshotRuntime
+from tidepool.drivers.vm.runtime import VmRuntime
+from tidepool.model.flavours import Vms
+from tidepool.model.fleet import Offer
+from tidepool.model.spec import VM, JobSpec
+
+
+class Runtimes:
+    """Implements `Runtime`."""
+
+    def __init__(self, vms: Vms, disk: HostDisk) -> None:
+        self._disk = disk
+        self._shared_memory = HostDisk(memory_folders.ROOT, fill_rate=FASTEST_MEMORY_FILL_BYTES_A_SECOND)
+        self._vms = vms
+        self._process = ProcessRuntime()
+        self._snapshots = SnapshotRuntime()
+        self._vm = VmRuntime(kvm=vms is Vms.KVM and not os.environ.get("TIDEPOOL_NO_KVM"))
+
+    @property
+    def kvm_problem(self) -> str:
+        return self._vm.kvm_problem
+
+    async def added_to(self, offer: Offer, folder: Path) -> Offer:
+        """The offer, with the virtual machines that this host can run."""
+        flavours = () if self._vms is Vms.OFF else await self._vm.flavours(folder)
+        return replace(offer, runtimes=(*offer.runtimes, VM), flavours=flavours) if flavours else offer
+
+    async def probe(self, folder: Path) -> None:
+        await self._process.probe(folder)
+
+    async def lay_inputs(
+        self, spec: JobSpec, directory: Path, unpack: Callable[[Path], Awaitable[None]]
+    ) -> None:
+        await self._for(spec).lay_inputs(spec, directory, unpack)
+
+    def job_files(self, launch: Launch) -> AbstractAsyncContextManager[Path]:
+        return self._for(launch.spec).job_files(launch)
+
+    async def start(self, launch: Launch) -> Sandbox:
+        sandbox = self._disk.guard(await self._for(launch.spec).start(launch), launch)
+        return self._shared_memory.guard(sandbox, launch) if launch.memory_room else sandbox
+
+    def _for(self, spec: JobSpec) -> Runtime:
+        if spec.runtime == VM:
+            return self._vm
+        return self._snapshots if spec.snapshots else self._process

@@ -1,0 +1,177 @@
+"""What the agent needs from a way of running jobs. Whatever the runtime, a job's state is one directory.
+
+    sandbox = await runtime.start(launch)
+    try:
+        while isinstance(event := await sandbox.next_event(), SafePoint):
+            while positions := await sandbox.freeze():
+                ...  # capture launch.directory
+                if await sandbox.stayed_frozen():
+                    break  # only now is the capture good
+            await sandbox.resume()
+    finally:
+        await sandbox.kill()
+
+Call everything from the main thread's event loop: a sandbox dies with the thread that started it.
+"""
+
+from collections.abc import Awaitable, Callable, Mapping
+from contextlib import AbstractAsyncContextManager
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Protocol
+
+from tidepool.checkpoint.virtual_files import Extract, Pieces, VirtualFile
+from tidepool.drivers.sandbox.looks import LookFolder
+from tidepool.model.ids import JobId
+from tidepool.model.job import Outcome
+from tidepool.model.platforms import Platform
+from tidepool.model.spec import JobSpec, Resources
+
+
+@dataclass
+class Gauge:
+    bytes: int = 0
+
+
+@dataclass
+class Use:
+    """In bytes, as last measured."""
+
+    memory: int = 0  # without the directory's
+    directory: int = 0
+    mapped: int = 0  # of the directory's files, for writing
+    written: int = 0  # to the disk, by the processes that run now
+    peak_memory: int = 0
+    peak_disk: int = 0
+    cpu_seconds: float = 0.0  # of the whole sandbox
+    ended_cpu_seconds: float = 0.0  # of that, in the command's runs that are over
+    rehearsing_seconds: float = 0.0  # of CPU, beside the sandbox
+    saving_seconds: float = 0.0  # that the job has lost
+    # The memory that it takes now, with any directory that is there. It blocks, and is set once the job runs.
+    measure: Callable[[], int] | None = None
+    pids: Callable[[], list[int]] = list  # likewise
+    own_pids: Callable[[], list[int]] = list  # without the sandbox's
+
+
+@dataclass(frozen=True)
+class Launch:
+    """One instance. Its paths belong under a folder that only the agent's user may enter."""
+
+    job: JobId
+    task: int
+    epoch: int
+    checkpoint: int  # the one that `directory` was restored from, 0 at first
+    spec: JobSpec
+    limits: Resources  # the record's `needs`, which may be larger than the spec's
+    directory: Path  # the state; shares no inode with anything else, as its owner may be changed
+    scratch: Path  # the runtime's own: made by `start`, removed by `kill`
+    stdout: Path  # made if missing, and only ever appended to
+    stderr: Path
+    software: Path | None = None  # the spec's, unpacked; shared with other jobs, so never written
+    data: dict[str, Path] = field(default_factory=dict)  # likewise, by name
+    container: Path | None = None  # likewise, as in `files/containers.py`
+    mounted_excess: int = 0  # what their small files take beyond the room for them; it counts as the job's
+    control_files: dict[str, bytes] = field(default_factory=dict)  # for a runtime that builds on another
+    devices: tuple[Path, ...] = ()  # likewise
+    disk_used: Gauge = field(default_factory=Gauge)  # as last measured against its limit
+    use: Use = field(default_factory=Use)
+    looks: LookFolder = field(default_factory=LookFolder)
+    memory_room: int = 0  # if the directory is in memory, the most that it and the job may take together
+    gives_way: bool = True  # it runs at the lowest priority, as a guest on someone's machine must
+    may_print: Callable[[], bool] = lambda: True  # asked on any thread. If not, its pipes fill and it waits.
+    on_last_work: Callable[[], object] = int  # the command has ended, or what it left has worked since
+    carried: VirtualFile | None = (
+        None  # what the snapshot in `directory` has beside it, until the first event
+    )
+
+
+@dataclass(frozen=True)
+class OutputPositions:
+    """The lengths of the launch's two output files."""
+
+    stdout: int
+    stderr: int
+
+
+@dataclass(frozen=True)
+class Frozen(OutputPositions):
+    """What `freeze` gives for a snapshot. The descriptors stay open until `resume` or `kill`."""
+
+    platform: Platform
+    carried: Mapping[str, Extract] = field(default_factory=dict)  # by name: `memory/NAME` or `host/HASH`
+    reads: str = ""  # if known. Between two snapshots that have the same, the job read from no disk.
+    essentials: Mapping[str, Pieces] = field(default_factory=dict)  # copies of what a restore itself reads
+
+
+class Declined(Exception):
+    """A checkpoint at this safe point might be wrong. The text says why, to the job's owner."""
+
+    def __init__(self, reason: str, output: OutputPositions | None = None) -> None:
+        super().__init__(reason)
+        self.output = output  # so far, which may still be uploaded
+
+
+@dataclass(frozen=True)
+class SafePoint:
+    """The job waits at a safe point until `resume` is called."""
+
+    exited: bool = False  # by exit 85, so the sandbox is empty
+
+
+class Sandbox(Protocol):
+    async def next_event(self) -> SafePoint | Outcome:
+        """Waits for a safe point, which is returned until `resume`, or for the end. Safe to cancel.
+
+        By the time of an `Outcome` no process is left and the output files are complete. Its cause is
+        EXITED (a crash is 128 plus the signal), KILLED (from outside), CANNOT_START (the command),
+        HOST_FAULT (the sandbox), MEMORY_LIMIT, DISK_LIMIT, TOO_LARGE, or LOST (the host's shutdown, memory
+        or disk, or `kill`). The time limit is the caller's to keep.
+        """
+
+    def set_due(self, due: bool) -> None:
+        """Asks the job for a safe point, or stops asking. Clear it before `resume`."""
+
+    def set_wanted(self, wanted: bool) -> None:
+        """Whether to report safe points that are not due; at first, no. The rest are answered at once.
+
+        Exit 85 is always reported.
+        """
+
+    async def freeze(self) -> OutputPositions | None:
+        """At a safe point, stills the directory. The positions cover all output before the safe point.
+
+        None means that there is nothing to capture, as the job has ended or would not stop: just `resume`.
+        So too after `Declined`, which it raises if a checkpoint here might be wrong.
+        A sandbox that takes snapshots gives a `Frozen`, after exit 85 too.
+        """
+
+    async def stayed_frozen(self) -> bool:
+        """Whether nothing has run since `freeze`. Ask after copying: anyone may continue a process.
+
+        If not, discard the copy. The job is still at its safe point, and may be frozen again.
+        """
+
+    async def resume(self) -> None:
+        """Leaves the safe point, frozen or not: thaws and answers the job, or starts it again in place."""
+
+    async def kill(self) -> None:
+        """SIGKILLs whatever runs, completes the output files and frees the scratch space.
+
+        Call it on every sandbox, ended or not. It may be repeated, and called during any other call.
+        """
+
+
+class Runtime(Protocol):
+    async def probe(self, folder: Path) -> None:
+        """Tries a sandbox under the agent's private `folder`. Raises a TidepoolError that names the fix."""
+
+    async def lay_inputs(
+        self, spec: JobSpec, directory: Path, unpack: Callable[[Path], Awaitable[None]]
+    ) -> None:
+        """Makes the empty `directory` a new job's state. `unpack` writes the inputs into an empty folder."""
+
+    def job_files(self, launch: Launch) -> AbstractAsyncContextManager[Path]:
+        """Lends a folder with the files of a job that has ended. Entering it may change the directory."""
+
+    async def start(self, launch: Launch) -> Sandbox:
+        """Starts the instance. A failure to start is the sandbox's first event, not an exception."""

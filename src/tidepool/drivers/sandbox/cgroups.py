@@ -1,0 +1,130 @@
+"""Has the kernel hold each job to its limits, where a cgroup v2 is delegated to the agent. All of it blocks.
+
+    the delegated cgroup
+        agent/   the agent, since a cgroup that shares out resources may hold no process itself
+        jobs/    has the CPU only when the agent does not want it
+            */   one for each sandbox
+
+Sampling still judges a job's memory, so that it passes or fails alike on every host. The kernel's limit lies
+a little higher, and stops what sampling is too slow for or cannot see.
+"""
+
+import logging
+import os
+import secrets
+from contextlib import suppress
+from pathlib import Path
+
+from tidepool.drivers.sandbox.bubblewrap import MAX_PROCESSES
+from tidepool.model.job import Cause, Outcome
+from tidepool.model.spec import Resources
+
+log = logging.getLogger(__name__)
+
+ROOT = Path("/sys/fs/cgroup")
+MEMBERSHIP = Path("/proc/self/cgroup")
+CONTROLLERS = ("cpu", "memory", "pids")
+PERIOD_MICROSECONDS = 100_000
+HEADROOM_BYTES = 64 << 20  # for the sandbox's init, the program's text and the kernel's own tables
+HEADROOM_FRACTION = 16
+HEADROOM_TASKS = 32 + 2 * MAX_PROCESSES  # for the engine, beyond the job's own RLIMIT_NPROC
+
+
+def claim() -> bool:
+    """Lays out the cgroup of this process, if it is delegated and nobody else is in it. Says if it did."""
+    own = _own()
+    if not (_is_delegated(own) and has_controllers(own)):
+        return False
+    if (own / "cgroup.procs").read_text().split() != [str(os.getpid())]:
+        return False
+    try:
+        for name in ("agent", "jobs"):
+            (own / name).mkdir(exist_ok=True)
+        (own / "agent/cgroup.procs").write_text(str(os.getpid()))
+        for parent in (own, own / "jobs"):
+            (parent / "cgroup.subtree_control").write_text(" ".join(f"+{name}" for name in CONTROLLERS))
+        (own / "jobs/cpu.weight").write_text("1")
+    except OSError as error:
+        log.warning("Cannot use the cgroup %s, so jobs' limits are only sampled: %s", own, error)
+    return claimed() is not None
+
+
+def claimed() -> Path | None:
+    """Where the jobs' cgroups go, once `claim` has succeeded in this process."""
+    own = _own()
+    jobs = own.parent / "jobs"
+    is_ours = own.name == "agent" and _is_delegated(own.parent) and (jobs / "cgroup.subtree_control").exists()
+    return jobs if is_ours and (jobs / "cgroup.subtree_control").read_text().strip() else None
+
+
+def own_memory_events() -> list[Path]:
+    """The files that may count kills for memory in this process's cgroup, the narrowest first."""
+    lines = (line.split(":", 2) for line in MEMBERSHIP.read_text().splitlines())
+    old = [ROOT / f"memory{path}/memory.oom_control" for _, names, path in lines if names == "memory"]
+    own = _own()
+    return old + [each / "memory.events" for each in (own, *own.parents) if each.is_relative_to(ROOT)]
+
+
+def has_controllers(cgroup: Path) -> bool:
+    listed = cgroup / "cgroup.controllers"
+    return listed.exists() and set(CONTROLLERS) <= set(listed.read_text().split())
+
+
+class JobCgroup:
+    def __init__(self, jobs: Path, limits: Resources) -> None:
+        self.path = jobs / secrets.token_hex(8)
+        self._limits = limits
+        self._most_bytes = limits.memory + limits.memory // HEADROOM_FRACTION + HEADROOM_BYTES
+
+    def make(self) -> None:
+        self.path.mkdir()
+        settings = {
+            "memory.max": self._most_bytes,
+            "memory.oom.group": 1,  # or the rest of the job might finish without the process that was killed
+            "pids.max": MAX_PROCESSES + HEADROOM_TASKS,
+            "cpu.max": f"{self._limits.cores * PERIOD_MICROSECONDS} {PERIOD_MICROSECONDS}",
+        }
+        if (self.path / "memory.swap.max").exists():
+            settings["memory.swap.max"] = 0
+        for name, value in settings.items():
+            (self.path / name).write_text(str(value))
+
+    def allow_more(self, size: int) -> None:
+        """Bytes that are not the job's, until the next call."""
+        with suppress(FileNotFoundError):  # the sandbox has ended
+            (self.path / "memory.max").write_text(str(self._most_bytes + size))
+
+    def take(self, pid: int) -> None:
+        with suppress(ProcessLookupError):
+            (self.path / "cgroup.procs").write_text(str(pid))
+
+    def check(self) -> Outcome | None:
+        """Tells a kill at the job's own limit from one for the host's want of memory (rule 12)."""
+        counts = dict(line.split() for line in (self.path / "memory.events").read_text().splitlines())
+        if counts["oom_kill"] == "0":
+            return None
+        if counts["oom"] == "0":
+            return Outcome(Cause.LOST, detail="the host ran out of memory")
+        detail = f"used more memory than its limit of {self._limits.memory >> 20} MB"
+        return Outcome(Cause.MEMORY_LIMIT, detail=detail)
+
+    def remove(self) -> None:
+        try:
+            self.path.rmdir()
+        except FileNotFoundError:
+            pass
+        except OSError as error:
+            log.warning("Cannot remove the cgroup %s: %s", self.path, error)
+
+
+def _own() -> Path:
+    lines = MEMBERSHIP.read_text().splitlines()
+    return ROOT / next((line.removeprefix("0::/") for line in lines if line.startswith("0::/")), "")
+
+
+def _is_delegated(cgroup: Path) -> bool:
+    """Being able to write there proves nothing, least of all for root. systemd marks what it hands over."""
+    try:
+        return os.getxattr(cgroup, "user.delegate") == b"1"
+    except OSError:
+        return False

@@ -1,0 +1,33 @@
+"""Process 1 of a sandbox whose checkpoints are files."""
+
+import sys
+
+from tidepool.drivers.sandbox.init import seccomp, sleeper
+from tidepool.drivers.sandbox.init import supervision as init
+from tidepool.drivers.sandbox.init.allocations import Allocations
+from tidepool.drivers.sandbox.init.exits import Exits
+
+
+def main(
+    command: list[str],
+    environment: dict[str, str],
+    max_processes: int,
+    memory: int,
+    disk: int,
+    oom_score: int,
+    nice: int,
+) -> None:
+    is_watched = init.confine_and_wait(max_processes, memory)
+    descriptors = [int(number) for number in sys.argv[2:]]
+    exits = Exits(lambda text: init.report(f"left_off {text}"), may_be_asked=True)
+    exits.tell_log = lambda path: init.report(f"log {path}")
+    allocations = Allocations(disk, init.end)
+    try:
+        sleeper.start()
+        seccomp.listen([exits, allocations, init.IDLE_DISK], exits)
+        allocations.make_one()
+    except OSError as error:
+        init.end(f"cannot_watch {error.strerror}")
+    job = init.start(lambda: init.become_job(command, environment, descriptors, nice), oom_score)
+    exits.command = str(job)
+    init.end(init.watch(job, exits, is_watched))

@@ -1,0 +1,249 @@
+"""An flock or an OFD lock belongs to an open file, and lasts while any descriptor or mapping of that does.
+
+CRIU opens a file afresh for its mappings. So each open file that has both locks and mappings is listed for
+engine/edits/mapped_locks.h, which opens it once.
+"""
+
+import fcntl
+import json
+import os
+import stat
+import struct
+from collections import Counter
+from functools import cmp_to_key
+from itertools import groupby
+
+from tidepool.drivers.sandbox.init.seccomp import libc
+from tidepool.drivers.snapshot.init.borrowing import Borrowed
+from tidepool.drivers.snapshot.init.job import Descriptor, Job, MappedFile, Mapping, Process, read, write
+from tidepool.drivers.snapshot.init.nameless import TOPS
+from tidepool.drivers.snapshot.init.part import Part, lasting
+from tidepool.drivers.snapshot.layout import SHARED_FILES
+
+TYPE_CHECKING = False  # importing `typing` would slow every start
+if TYPE_CHECKING:
+    from collections.abc import Iterator
+
+    Lock = tuple[int, bool, int, int, int]  # its taker, whether it is an flock, its type, start and length
+    View = tuple[Process, Mapping]
+    OpenFile = tuple[list[Lock], list[View], list[Descriptor]]
+
+_USE, _ROW = struct.Struct("q"), struct.Struct("8q")
+_KCMP = 312
+_FEW = 64
+_MOST_UNLOCKED = 1000  # mappings that are asked about. Each try adds a millisecond to the pause.
+_NONE = (0, False, fcntl.F_UNLCK, 0, 0)  # so that the next snapshot too can tell an open file without locks
+
+
+class MappedLocks(Part):
+    name = "mapped_locks"
+
+    def __init__(self) -> None:
+        # For each inode: the locks that no descriptor has, all its uses, and whether it is the job's own.
+        self._files: list[tuple[OpenFile, bool]] = []
+        self._questions: list[str] = []
+
+    def check(self, job: Job) -> None:
+        self._files = []
+        files = {_name(file.views[0][1]): file for file in job.mapped_files(("/",))}
+        own = {name for name, file in files.items() if _is_own(file)}
+        data = {name for name, file in files.items() if all("x" not in its.rights for _, its in file.views)}
+        listed, shared = _listed(own | data), {}
+        for name, file in sorted(files.items(), key=lambda each: len(each[1].views)):
+            views, descriptors = file.views, file.descriptors
+            locking = _by_open_file([each for each in descriptors if "lock" in each.info])
+            shown = [lock for same in locking for lock in _locks_of(same[0])]
+            left = [*(Counter(lock for its, lock in listed if its == name) - Counter(shown)).elements()]
+            if name in own and file.way and not any(lock[1] for lock in shown + left):  # its taker has ended
+                left += _feel(file.way)
+            if name in data and name not in own:
+                shared[name] = ascii(views[0][1].path), sum(not lock[0] for lock in shown)
+            is_locked, has_room = bool(shown or left), len(self._questions) + len(views) <= _MOST_UNLOCKED
+            if is_locked or (descriptors and has_room and all(map(_is_plain, descriptors))):
+                self._files.append(((left, views, descriptors), name in own))
+                tries = len(descriptors) if is_locked else max(3, _FEW // len(views))
+                self._ask(job, views, descriptors, bool(left), tries)
+        write(f"{job.image}/{SHARED_FILES}", json.dumps(shared))
+
+    def _ask(
+        self, job: Job, views: "list[View]", descriptors: "list[Descriptor]", has_closed: bool, tries: int
+    ) -> None:
+        """Which descriptor or earlier mapping has the same open file. CRIU leaves that one, or none."""
+        earlier: dict[int, dict[int, int]] = {}
+        for process, mapping, numbers in _likeliest_first(views, descriptors):
+            uses = [~number for number in numbers[:tries]]
+            if has_closed and _origin(mapping) not in (starts := earlier.setdefault(process.pid, {})):
+                uses += [*starts.values()][:_FEW]
+                starts[_origin(mapping)] = mapping.start
+            self._questions.append(path := _question(job, process, mapping))
+            with open(path, "wb") as file:
+                file.writelines(map(_USE.pack, uses))
+
+    def save(self, job: Job) -> None:
+        files = [each for file, own in self._files for each in _open_files(job, *file, own) if each[1]]
+        with open(f"{job.image}/mapped-locks", "wb") as table:
+            for number, (locks, views, descriptors) in enumerate(files):
+                flags = int(descriptors[0].info["flags"], 8) if descriptors else -1
+                uses = [(process.pid, mapping.start) for process, mapping in views]
+                for use in uses + [(each.pid, ~each.number) for each in descriptors]:
+                    table.writelines(_ROW.pack(*use, number, flags, *lock[1:]) for lock in locks or [_NONE])
+
+    def release(self) -> None:
+        while self._questions:
+            os.unlink(self._questions.pop())
+
+
+def _likeliest_first(
+    views: "list[View]", descriptors: "list[Descriptor]"
+) -> "Iterator[tuple[Process, Mapping, list[int]]]":
+    """Each with a descriptor for each open file of its process. Later mappings tend to lie lower."""
+    opened = [{each.pid: each.number for each in same} for same in _by_open_file(descriptors)]
+    for process, group in groupby(views, lambda view: view[0]):
+        mappings = [mapping for _, mapping in group]
+        numbers = sorted((same[process.pid] for same in opened if process.pid in same), reverse=True)
+        for at, mapping in enumerate(mappings):
+            first = max(0, at * len(numbers) // len(mappings) - 1)
+            yield process, mapping, numbers[first : first + 2][::-1] + numbers[first + 2 :] + numbers[:first]
+
+
+def _question(job: Job, process: Process, mapping: Mapping) -> str:
+    return f"{job.scratch}/through-{process.pid}-{mapping.start:x}"
+
+
+def _name(mapping: Mapping) -> str:
+    return f"{os.major(mapping.device):02x}:{os.minor(mapping.device):02x}:{mapping.inode}"
+
+
+def _is_own(file: MappedFile) -> bool:
+    is_read_only = file.way and os.statvfs(file.way).f_flag & os.ST_RDONLY
+    return file.views[0][1].path.startswith((*TOPS, "/memfd:")) and not is_read_only
+
+
+def _is_plain(each: Descriptor) -> bool:
+    """Whether any host can open it again as it is."""
+    if int(each.info["flags"], 8) & (os.O_DIRECT | os.O_PATH) or not stat.S_ISREG(each.status.st_mode):
+        return False
+    if not each.target.startswith("/memfd:"):
+        return True
+    with Borrowed(each) as ours:  # see engine/edits/seals.toml
+        return not fcntl.fcntl(ours, fcntl.F_GET_SEALS) & fcntl.F_SEAL_WRITE
+
+
+def _feel(path: str) -> "list[Lock]":
+    """An flock that is in the way."""
+    with open(path, "rb", buffering=0) as file:
+        for attempt, kind in ((fcntl.LOCK_SH, fcntl.F_WRLCK), (fcntl.LOCK_EX, fcntl.F_RDLCK)):
+            try:
+                fcntl.flock(file, attempt | fcntl.LOCK_NB)
+            except BlockingIOError:
+                return [(0, True, kind, 0, 0)]
+    return []
+
+
+def _parse(lines: "list[str]") -> "list[tuple[str, Lock]]":
+    found = []
+    for words in map(str.split, lines):
+        if words[1] in ("FLOCK", "OFDLCK"):
+            _, family, _, access, taker, file, first, last = words
+            kind = fcntl.F_WRLCK if access == "WRITE" else fcntl.F_RDLCK
+            length = 0 if last == "EOF" else int(last) + 1 - int(first)
+            found.append((file, (int(taker), family == "FLOCK", kind, int(first), length)))
+    return found
+
+
+def _listed(names: "set[str]") -> "list[tuple[str, Lock]]":
+    """All on those files, and the job's flocks on any.
+
+    The list is the whole host's, and skips or repeats lines if it changes while it is read.
+    """
+    before = None
+    for _ in range(20):
+        now = sorted(
+            each for each in _parse(read("/proc/locks").splitlines()) if each[0] in names or each[1][0] > 0
+        )
+        if now == before:
+            return now
+        before = now
+    raise OSError("the host's list of locks kept changing")
+
+
+def _locks_of(each: Descriptor) -> "list[Lock]":
+    lines = read(f"/proc/{each.pid}/fdinfo/{each.number}").splitlines()
+    return [lock for _, lock in _parse([line[5:] for line in lines if line.startswith("lock:")])]
+
+
+def _by_open_file(descriptors: "list[Descriptor]") -> "list[list[Descriptor]]":
+    def compare(one: Descriptor, other: Descriptor) -> int:
+        return (0, -1, 1)[libc.syscall(_KCMP, one.pid, other.pid, 0, one.number, other.number)]
+
+    return [[*same] for _, same in groupby(sorted(descriptors, key=cmp_to_key(compare)), cmp_to_key(compare))]
+
+
+def _open_files(
+    job: Job, left: "list[Lock]", views: "list[View]", descriptors: "list[Descriptor]", is_own: bool
+) -> "list[OpenFile]":
+    """Of one inode. The kernel does not say which mapping has a lock, but only who took an flock."""
+    files: list[OpenFile] = [(_locks_of(same[0]), [], same) for same in _by_open_file(descriptors)]
+    by_use = {(each.pid, _USE.pack(~each.number)): file for file in files for each in file[2]}
+    by_origin: dict[tuple[int, int], OpenFile] = {}
+    by_process: dict[int, list[OpenFile]] = {}  # those without a descriptor
+    for process, mapping in views:
+        with open(_question(job, process, mapping), "rb") as answer:
+            file = by_use.get((process.pid, answer.read())) or by_origin.get((process.pid, _origin(mapping)))
+        if not file:
+            file = [], [], []
+            by_process.setdefault(process.pid, []).append(file)
+        if not file[2]:
+            by_origin[process.pid, _origin(mapping)] = file
+        by_use[process.pid, _USE.pack(mapping.start)] = file
+        file[1].append((process, mapping))
+    unclaimed = [lock for lock in left if lock[0] not in by_process]
+    rest: list[View] = []
+    for pid, closed in by_process.items():
+        if not (taken := [lock for lock in left if lock[0] == pid]):
+            rest += [view for file in closed for view in file[1]]
+            continue
+        if len(taken) != len(closed):
+            raise _cannot_tell(views)
+        for lock, file in zip(taken, closed):  # noqa: B905
+            file[0].append(lock)  # several are all shared, and so alike
+        files += closed
+    rest = _hand_down(job, files, rest)
+    if not is_own and unclaimed and not any(lock[1] for lock in unclaimed):
+        # An OFD lock here may be another job's. But none can ask to write, so a reader's hinders no job.
+        files += [([], rest, [])] * bool(rest)
+        for file in (file for file in files if not file[2]):
+            file[0].extend({lock for lock in unclaimed if lock[2] == fcntl.F_RDLCK})
+    elif unclaimed:
+        closed = [file for file in files if not file[2]] + [([], rest, [])] * bool(rest)
+        kinds = {frozenset(_origin(its) for owner, its in rest if owner is process) for process, _ in rest}
+        has_several = any(len(its) > 1 for its in by_process.values())
+        if has_several or len(closed) != 1 or (kinds and not frozenset.intersection(*kinds)):
+            raise _cannot_tell(views)
+        closed[0][0].extend(unclaimed)
+        files += closed * bool(rest)
+    return files
+
+
+def _cannot_tell(views: "list[View]") -> Exception:
+    return lasting(f"One of several mappings of {views[0][1].path} holds a lock whose descriptor is closed")
+
+
+def _origin(mapping: Mapping) -> int:
+    return mapping.start - mapping.offset
+
+
+def _hand_down(job: Job, files: "list[OpenFile]", views: "list[View]") -> "list[View]":
+    """A fork's copy of a mapping has the same open file. Returns the views that are no such copies."""
+    parents = {each.pid: int(each.status["PPid"]) for each in job.processes}
+    known: dict[int, dict[int, OpenFile]] = {}
+    for file in files:
+        for process, mapping in file[1]:
+            known.setdefault(_origin(mapping), {})[process.pid] = file
+    for process, mapping in views:
+        if alike := known.get(_origin(mapping)):
+            pid = process.pid
+            while pid in parents and pid not in alike:
+                pid = parents[pid]
+            alike.get(pid, alike[min(alike)])[1].append((process, mapping))
+    return [view for view in views if _origin(view[1]) not in known]

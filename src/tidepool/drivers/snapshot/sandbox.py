@@ -1,0 +1,299 @@
+"""One instance of a job whose checkpoints are snapshots. Any moment is a safe point."""
+
+import asyncio
+import json
+import signal
+from collections.abc import Callable
+from contextlib import suppress
+from functools import partial
+from pathlib import Path
+
+from tidepool import process_tree
+from tidepool.checkpoint.errors import BadCopy
+from tidepool.checkpoint.virtual_files import Pieces
+from tidepool.drivers.interface import Declined, Frozen, Launch, SafePoint
+from tidepool.drivers.sandbox import bubblewrap, machine
+from tidepool.drivers.sandbox.folders import open_under
+from tidepool.drivers.sandbox.guards.watch import Watch
+from tidepool.drivers.sandbox.life import Life
+from tidepool.drivers.sandbox.software_links import lay_links
+from tidepool.drivers.snapshot import layout, orphaned_locks, plan
+from tidepool.drivers.snapshot.calls import Calls, wall_lead
+from tidepool.drivers.snapshot.host_files import LOCALES, HostFiles, criu_under
+from tidepool.drivers.snapshot.init import extended_attributes
+from tidepool.drivers.snapshot.init.part import Decline
+from tidepool.drivers.snapshot.memory import JobMemory
+from tidepool.drivers.snapshot.progress import Progress
+from tidepool.drivers.snapshot.run import REHEARSED, SnapshotRun
+from tidepool.engine.source import NoEngine
+from tidepool.model.job import Cause, Outcome
+from tidepool.model.job_paths import SCRATCH_FOLDERS
+from tidepool.model.platforms import ANYWHERE, Platform
+
+ANSWER_SECONDS = 300.0  # part of a dump runs in the job, at its idle priority
+HUNG_SECONDS = 270.0  # see engine/edits/hooks.h
+_WAS_ENDING = "Zombies with threads"  # process 1 declines those itself, unless they have since ended
+_MOVED_FIFO = (
+    "A process is waiting to open a FIFO that has since been moved or deleted, and would not find it again. "
+    "That passes once the other end is opened."
+)
+_HUNG = Outcome(Cause.LOST, detail="a snapshot hung, and was given up")
+_PAUSED = Outcome(Cause.LOST, detail="the host paused its restore")  # after which the engine may hang
+_CUT = Outcome(Cause.LOST, detail="a snapshot cut short a system call that could not be finished")
+
+
+class SnapshotSandbox(Life[SnapshotRun]):
+    """Implements `Sandbox`."""
+
+    def __init__(self, bwrap: str, launch: Launch, platform: Platform) -> None:
+        super().__init__(bwrap, launch, launch.directory / "work")
+        self._platform = launch.spec.platform_on(platform)
+        self._host_name = ""
+        self._due = False
+        self._wall_lead = wall_lead()
+        self._frozen: Frozen | None = None
+        self._is_held = False
+        self._calls: Calls | None = None  # of the command's latest run
+        self._host_files = HostFiles(
+            launch.scratch / "control" / "host", launch.spec.env, bool(launch.container)
+        )
+        self._memory = JobMemory(self._image)
+        self._essentials: dict[str, Pieces] = {}
+        self._restores = False
+        self._rehearses = bool(launch.carried and launch.carried.is_hollow)
+        self._progress: Progress | None = None
+        self._started = asyncio.Event()  # the command's latest run
+        self._life.add_done_callback(lambda _: self._started.set())
+
+    async def started(self) -> None:
+        """Returns once the job runs, or never will."""
+        await self._started.wait()
+        if self._restores:
+            self._restores = False
+            await self._with_calls(Calls.unpark, Cause.CANNOT_RESTORE)
+            if self._run:
+                self._run.tell_of_unparking()
+            await asyncio.to_thread(self._memory.release)
+            if self._cgroup:
+                await asyncio.to_thread(self._cgroup.allow_more, 0)
+
+    def set_due(self, due: bool) -> None:
+        self._due = due
+        if due and not self._safe_point:
+            self._announce(SafePoint())
+        elif not due and (point := self._safe_point) and not point.exited and point is not self._given:
+            self._safe_point = None
+
+    def set_wanted(self, wanted: bool) -> None:
+        pass
+
+    async def freeze(self) -> Frozen | None:
+        await self._started.wait()
+        self._given = self._safe_point
+        if self._safe_point and self._safe_point.exited:
+            output = self._whole_output()
+            try:
+                await asyncio.to_thread(self._check_left_attributes)
+            except (Decline, OSError, ValueError) as reason:
+                raise Declined(str(reason), output) from None
+            return Frozen(output.stdout, output.stderr, ANYWHERE) if output else None
+        if self._safe_point and not self._is_held:
+            self._frozen = await self._dump()
+        return None if self._verdict else self._frozen
+
+    async def stayed_frozen(self) -> bool:
+        if self._safe_point and self._safe_point.exited:
+            return self._given is self._safe_point
+        is_still = self._is_held and (await self._ask("still"))[0] == "still"
+        self._check_host()
+        return is_still and self._host_files.unchanged() and not self._verdict
+
+    async def resume(self) -> None:
+        self._frozen = None
+        if self._is_held:
+            self._is_held = False
+            await self._ask("resume")
+            await self._with_calls(Calls.unpark)
+        await asyncio.to_thread(self._memory.release)
+        if self._given is not self._safe_point:
+            return  # it went on to exit 85, which is a safe point of its own
+        point, self._safe_point = self._safe_point, None
+        if point and point.exited and not self._life.done():
+            self._started.clear()
+            self._go_on.set()
+        self.set_due(self._due)
+
+    @property
+    def _image(self) -> Path:
+        return self._launch.directory / layout.IMAGE
+
+    async def _dump(self) -> Frozen | None:
+        if not (self._init() and (channels := self._channels)):
+            return None
+        kind, text = await self._hold()
+        if kind == "failed" and text.startswith(_WAS_ENDING):
+            kind, text = await self._hold()
+        output = await asyncio.to_thread(channels.drain)
+        self._check_host()
+        if self._verdict or not (kind and output):
+            return None
+        if kind == "declined":
+            raise Declined(text, output)
+        if kind == "failed":
+            raise Declined(
+                f'The engine could not save it: {text}. If that lasts, try checkpoint = "files".', output
+            )
+        carried = self._host_files.extracts | self._memory.extracts
+        reads, essentials, self._essentials = text and f"{text} {machine.pid_era()}", self._essentials, {}
+        return Frozen(output.stdout, output.stderr, self._platform, carried, reads, essentials)
+
+    async def _hold(self) -> tuple[str, str]:
+        if await self._with_calls(Calls.would_lose_a_fifo):
+            return "declined", _MOVED_FIFO
+        try:
+            await asyncio.to_thread(self._begin_image)
+        except OSError as error:
+            return "failed", str(error)
+        await self._with_calls(Calls.before_dump)
+        kind, text = await self._ask("dump")
+        self._is_held = kind == "held"
+        if not self._is_held:
+            await self._with_calls(Calls.unpark)
+        elif (calls := self._calls) and (init := self._init()):
+            try:
+                await asyncio.to_thread(calls.complete_image)
+                if path := await asyncio.to_thread(orphaned_locks.doubtful_file, self._image):
+                    return "declined", f"The job's mapping of {path} may hold a lock whose taker has ended."
+                await asyncio.to_thread(self._host_files.gather, self._image, init)
+                await asyncio.to_thread(self._memory.gather, init)
+                self._essentials = await asyncio.to_thread(self._copy_essentials)
+            except (OSError, ValueError) as error:
+                return "failed", str(error)
+        return kind, text
+
+    def _check_left_attributes(self) -> None:
+        with suppress(FileNotFoundError), open_under(self._image, layout.LEFT_ATTRIBUTES) as file:
+            extended_attributes.require_room(json.load(file))
+
+    def _copy_essentials(self) -> dict[str, Pieces]:
+        return plan.copy_image(self._launch.directory) | self._memory.essentials()
+
+    async def _with_calls(
+        self, step: Callable[[Calls], bool | None], cause: Cause = Cause.LOST
+    ) -> bool | None:
+        if init := self._init():
+            on_cut = partial(asyncio.get_running_loop().call_soon_threadsafe, self._end, _CUT)
+            self._calls = self._calls or Calls(init, self._image, on_cut, self._wall_lead)
+            try:
+                async with asyncio.timeout(ANSWER_SECONDS):
+                    return await asyncio.shield(asyncio.to_thread(step, self._calls))
+            except (OSError, ValueError) as error:
+                self._end(Outcome(cause, detail=f"its threads could not be let go: {error}"))
+        return None
+
+    def _thaw(self) -> None:
+        if self._calls:
+            self._calls.close()
+            self._calls = None
+
+    def _clear_away(self) -> None:
+        self._host_files.close()
+        self._memory.release()
+        super()._clear_away()
+
+    def _begin_image(self) -> None:
+        plan.clear_image(self._launch.directory, keeping=layout.IDENTITIES)
+        self._memory.before_dump()
+
+    async def _ask(self, request: str) -> tuple[str, str]:
+        """A job that CRIU has been killed in may have its code or registers, so that is the job's end."""
+        urging = asyncio.create_task(self._urge_engine_to_back_out())
+        try:
+            async with asyncio.timeout(ANSWER_SECONDS):
+                return await self._run.ask(request) if self._run else ("", "")
+        except TimeoutError:
+            self._end(_HUNG)
+            return "", ""
+        except asyncio.CancelledError:
+            self._end(Outcome(Cause.LOST, detail="stopped by the host"))
+            raise
+        finally:
+            urging.cancel()
+
+    async def _urge_engine_to_back_out(self) -> None:
+        await asyncio.sleep(HUNG_SECONDS)
+        while init := self._init():
+            with suppress(OSError):
+                process_tree.send_signal(criu_under(init), signal.SIGURG)
+            await asyncio.sleep(1)
+
+    def _check_host(self) -> None:
+        """Or we might save half-done work."""
+        self._end(self._limits.check_host() if self._limits else None)
+        self._end(self._run.disturbance() if self._run else None)
+
+    def _set_up(self) -> None:
+        try:
+            made = plan.make_folders(self._launch.directory)
+            self._host_name = plan.saved_host_name(self._launch.directory)
+        except plan.BadState as error:
+            self._verdict = self._verdict or Outcome(Cause.CANNOT_RESTORE, detail=str(error))
+            return
+        for name, at in SCRATCH_FOLDERS.items():
+            if name in made:
+                lay_links(self._launch.spec.software_links, self._launch.directory / name, at)
+        super()._set_up()
+        self._restores = bool(self._host_name)
+        if self._rehearses and not self._restores:
+            self._verdict = self._verdict or Outcome(Cause.CANNOT_RESTORE, detail="its image is empty")
+        if self._restores and self._launch.carried:
+            size = sum(each.stat().st_size for each in self._image.iterdir())
+            self._progress = Progress(size, self._rehearses)
+            if self._cgroup:
+                self._cgroup.allow_more(plan.engines_memory(self._image))
+            try:
+                self._host_files.lay_out(self._image, self._launch.carried)
+                self._memory.before_restore(self._launch.carried)
+            except (BadCopy, OSError, ValueError) as error:
+                self._verdict = self._verdict or Outcome(Cause.CANNOT_RESTORE, detail=str(error))
+
+    async def _run_once(self) -> Outcome:
+        saved_name, self._host_name = self._host_name, ""
+        channels = self._open_channels()
+        try:
+            with await asyncio.to_thread(self._command, saved_name, channels.job_ends) as command:
+                if self._verdict:
+                    return self._verdict
+                self._run = SnapshotRun(command, self._launch, self._cgroup, self._started)
+                outcome = self._memory.explained(await self._watch(self._run))
+        except NoEngine as error:
+            return Outcome(Cause.HOST_FAULT, detail=str(error))
+        finally:
+            self._run = self._channels = None
+            await asyncio.to_thread(channels.close)
+        if outcome.cause is Cause.EXITED:
+            await asyncio.to_thread(plan.clear_image, self._launch.directory, layout.LEFT_ATTRIBUTES)
+        if not self._rehearses:
+            await self._check_after_run(channels)
+        elif outcome != REHEARSED:
+            self._check_host()
+        return outcome
+
+    def _command(self, saved_name: str, output: list[int]) -> bubblewrap.Command:
+        layout = plan.plan(self._launch, saved_name or machine.new_name(), restores=bool(saved_name))
+        if locales := self._host_files.locales():
+            layout.read_only[LOCALES] = locales
+        return bubblewrap.Command(self._bwrap, self._launch, output, layout)
+
+    def _look_over(self, run: SnapshotRun, limits: Watch) -> Outcome | None:
+        """In mid-restore, pages may be in two places."""
+        if self._started.is_set():
+            return limits.check(run.pids())
+        pending = process_tree.read_fields(f"/proc/{run.init}/status").get("ShdPnd", "0")
+        was_paused = self._restores and process_tree.has_signal(pending, signal.SIGCONT)
+        return _PAUSED if was_paused else limits.check_host() or self._check_progress(run)
+
+    def _check_progress(self, run: SnapshotRun) -> Outcome | None:
+        if not (self._restores and self._progress and (carried := self._launch.carried)):
+            return None
+        return self._progress.check(run.pids(), carried.bytes_read, self._memory.is_filling)

@@ -1,0 +1,175 @@
+"""A virtual machine as a sandboxed process job, whose command is monitor.py."""
+
+import asyncio
+import dataclasses
+import os
+import re
+from collections.abc import Callable
+from contextlib import suppress
+from pathlib import Path
+
+import msgspec
+
+from tidepool.drivers.interface import Launch, OutputPositions, SafePoint, Sandbox
+from tidepool.drivers.sandbox import bubblewrap, own_files
+from tidepool.drivers.sandbox.emptied_logs import patterns_of
+from tidepool.drivers.sandbox.life import naming_the_killed
+from tidepool.drivers.vm import guest_files, qemu
+from tidepool.model.flavours import QEMU_MEMORY_BYTES, Flavour
+from tidepool.model.job import Cause, Outcome
+from tidepool.model.job_paths import DATA, OWN_SOFTWARE
+from tidepool.model.limits import MIN_VM_MEMORY_BYTES
+from tidepool.model.spec import FILES, SOFTWARE_DRIVE, JobSpec, Resources
+
+MIB = 1 << 20
+# A drive cannot grow, so it leaves room for a release with more disk. Its files may take eight tenths.
+DRIVE_TIMES_LIMIT = 10
+SMALLEST_DRIVE_BYTES = 4 << 30
+MAX_ENDING_BYTES = 4096
+LOOK_SECONDS, LONGEST_END_SECONDS = 1.0, 1800.0
+_MONITORS_CAUSES = {Cause.EXITED, Cause.KILLED, Cause.CANNOT_START, Cause.DISK_LIMIT, Cause.HOST_FAULT}
+
+
+class VmSandbox:
+    """Implements `Sandbox`. It is the monitor's own, but for the outcome."""
+
+    def __init__(
+        self,
+        monitor: Sandbox,
+        directory: Path,
+        on_last_work: Callable[[], object] = int,
+        success_codes: tuple[int, ...] = (),
+    ) -> None:
+        self._success_codes = success_codes
+        self._monitor = monitor
+        self._directory = directory
+        self._following = asyncio.create_task(self._follow_last_work(on_last_work))
+
+    async def _follow_last_work(self, tell: Callable[[], object]) -> None:
+        """The image is the user's, so a guest that says that it has ended is believed only for a while."""
+        latest, looks = b"", 0
+        while True:
+            await asyncio.sleep(LOOK_SECONDS)
+            before, latest = latest, await asyncio.to_thread(_last_work, self._directory) or latest
+            looks = looks + bool(latest) if latest == before else 0
+            if latest != before or looks * LOOK_SECONDS > LONGEST_END_SECONDS:
+                tell()
+
+    async def next_event(self) -> SafePoint | Outcome:
+        event = await self._monitor.next_event()
+        if isinstance(event, Outcome):
+            self._following.cancel()
+        if isinstance(event, SafePoint) or event.cause not in (Cause.EXITED, Cause.CANNOT_START):
+            return event
+        if event == Outcome(Cause.EXITED, 0) and (ending := _read_ending(self._directory)):
+            return naming_the_killed(ending, _killed_note(self._directory), self._success_codes)
+        return Outcome(Cause.HOST_FAULT, detail=f"the VM's monitor failed: {event.detail or event.exit_code}")
+
+    def set_due(self, due: bool) -> None:
+        self._monitor.set_due(due)
+
+    def set_wanted(self, wanted: bool) -> None:
+        self._monitor.set_wanted(wanted)
+
+    async def freeze(self) -> OutputPositions | None:
+        return await self._monitor.freeze()
+
+    async def stayed_frozen(self) -> bool:
+        return await self._monitor.stayed_frozen()
+
+    async def resume(self) -> None:
+        await self._monitor.resume()
+
+    async def kill(self) -> None:
+        self._following.cancel()
+        await self._monitor.kill()
+
+
+def monitors_launch(launch: Launch, salvage: bool = False, command: list[str] | None = None) -> Launch:
+    """`command` is QEMU's, for a guest that does not boot from the job's image."""
+    flavour, limits = launch.spec.flavour, launch.limits
+    assert flavour is not None, "the broker binds every VM job to one"
+    # The spec's size and not the limits, which a release may raise: a guest resumes only as it booted.
+    memory, cores = (MIN_VM_MEMORY_BYTES, 1) if salvage else (launch.spec.memory, launch.spec.cores)
+    names = sorted(launch.data)
+    targets = [OWN_SOFTWARE if name == SOFTWARE_DRIVE else f"{DATA}/{name}" for name in names]
+    order = {
+        "qemu": command or qemu.command(flavour, memory // MIB, cores, salvage, len(names)),
+        "orders": f"{bubblewrap.CONTROL}/orders",
+        "drive_bytes": max(limits.disk * DRIVE_TIMES_LIMIT // MIB * MIB, SMALLEST_DRIVE_BYTES),
+        "disk_limit": None if salvage else limits.disk,
+        "salvage": salvage,
+    }
+    guests_order = {
+        "command": launch.spec.command,
+        "success_codes": launch.spec.success_codes,
+        "environment": _guests_environment(launch),
+        "results": patterns_of(launch.spec.results),
+        "declares_results": bool(launch.spec.results),
+        "drives": targets,
+        "links": launch.spec.software_links,
+    }
+    control = {
+        "monitor.py": own_files.read("tidepool.drivers.vm", "monitor.py"),
+        "monitor.json": msgspec.json.encode(order),
+        "orders/tidepool/order": msgspec.json.encode(guests_order),
+    } | {f"orders/tidepool/{name}": content for name, content in guest_files.contents().items()}
+    monitor = (f"{bubblewrap.CONTROL}/monitor.py", f"{bubblewrap.CONTROL}/monitor.json")
+    return dataclasses.replace(
+        launch,
+        spec=JobSpec(
+            (bubblewrap.PYTHON, "-S", *monitor), env={"PATH": bubblewrap.SYSTEM_PATH}, checkpoint=FILES
+        ),
+        # The monitor holds the guest to the job's limits. The parcel and the memory come on top of them.
+        limits=Resources(memory + QEMU_MEMORY_BYTES, 2 * limits.disk + memory, limits.cores),
+        data={str(number): launch.data[name] for number, name in enumerate(names)},
+        control_files=control,
+        devices=_devices(flavour),
+        on_last_work=int,
+    )
+
+
+def _guests_environment(launch: Launch) -> dict[str, str]:
+    """As a process would have it, but the image's Python may be of another version than the host's."""
+    environment = bubblewrap.environment(
+        dataclasses.replace(launch, software=launch.data.get(SOFTWARE_DRIVE))
+    )
+    python_path = [launch.spec.env.get("PYTHONPATH"), f"{bubblewrap.CONTROL}/python"]
+    return environment | {"PYTHONPATH": ":".join(filter(None, python_path))}
+
+
+def _devices(flavour: Flavour) -> tuple[Path, ...]:
+    return (qemu.KVM_DEVICE,) if flavour.uses_kvm else ()
+
+
+def _last_work(directory: Path) -> bytes:
+    return b"".join(re.findall(rb'\["worked", \d+]', _latest_news(directory))[-1:])
+
+
+def _killed_note(directory: Path) -> str:
+    with suppress(msgspec.DecodeError, UnicodeDecodeError):
+        for note in re.findall(rb'\["left_behind", (.*)]', _latest_news(directory)):
+            return msgspec.json.decode(note, type=str)
+    return ""
+
+
+def _latest_news(directory: Path) -> bytes:
+    flags = os.O_RDONLY | os.O_NOFOLLOW | os.O_NONBLOCK
+    with suppress(OSError), open(os.open(directory / "status", flags), "rb") as news:
+        news.seek(max(os.fstat(news.fileno()).st_size - MAX_ENDING_BYTES, 0))
+        return news.read(MAX_ENDING_BYTES)
+    return b""
+
+
+def _read_ending(directory: Path) -> Outcome | None:
+    """A guest that has taken QEMU over could have left anything under this name."""
+    with suppress(OSError, msgspec.DecodeError, UnicodeDecodeError):
+        descriptor = os.open(directory / "ending", os.O_RDONLY | os.O_NOFOLLOW | os.O_NONBLOCK)
+        try:
+            text = os.read(descriptor, MAX_ENDING_BYTES)
+        finally:
+            os.close(descriptor)
+        cause, code, detail = msgspec.json.decode(text, type=tuple[Cause, int | None, str])
+        if cause in _MONITORS_CAUSES and (cause is not Cause.EXITED or code in range(256)):
+            return Outcome(cause, code if code in range(256) else None, detail)
+    return None

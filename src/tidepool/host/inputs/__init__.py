@@ -1,0 +1,1 @@
+"""Jobs' inputs, software and data on this host: fetching, caching and checking them."""

@@ -1,0 +1,193 @@
+"""Software or data that jobs use in turn: what it takes of the disk, and whether it is still right."""
+
+import os
+import stat
+import time
+from collections.abc import Callable, Iterable
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import AbstractContextManager, suppress
+from pathlib import Path
+
+from blake3 import blake3
+from msgspec.structs import replace
+
+from tidepool.checkpoint.tree import remove_tree
+from tidepool.drivers.sandbox.bubblewrap import give_to_jobs
+from tidepool.files import tree
+from tidepool.files.blobs import BlobSource
+from tidepool.files.bundle import PERMISSIONS, Entry, Kind, read_index, read_manifest
+from tidepool.files.cursor import READ_AND_SEARCH, Cursor, Place
+from tidepool.files.items import items_of
+from tidepool.files.unpack import Unpacking, survey
+from tidepool.host.inputs.direct_reads import is_cached_as_on_disk, others_reads
+from tidepool.host.inputs.known_files import KnownFiles
+from tidepool.host.inputs.opened_files import OpenedFiles, Pids
+from tidepool.model.errors import TidepoolError
+from tidepool.model.spec import Bundle
+
+BLOCK_BYTES = 4096  # on any file system, so that a job is judged alike on every host
+LONGEST_INLINE_LINK = 59
+LARGE_BYTES, MANY_FILES = 128 * 2**20, 1000  # beyond either, only the files that have been open are read
+READERS = 8  # as each read past the cache waits for the disk
+TRUST_LARGE_SECONDS = 60.0
+_FILES = (Kind.FILE, Kind.HARD_LINK)
+
+
+class Unpacked:
+    """Making one unpacks the bundle. All of it blocks, and is for one thread at a time."""
+
+    def __init__(self, bundle: Bundle, source: BlobSource, folder: Path) -> None:
+        self.folder = folder
+        self.is_damaged = False
+        self.pids: Pids = list  # of the job that has it
+        self._bundle, self._source = bundle, source
+        self._read_at = self._compared_at = time.monotonic()
+        remove_tree(folder)  # whatever a broken attempt left
+        entries = self._entries()
+        Unpacking(items_of(entries, read_manifest(bundle, source).data), folder, bundle.digest).run(source)
+        give_to_jobs(folder)
+        self._stamps, self._known = self._stamps_now(), KnownFiles()
+        folders = (entry.path for entry in entries if entry.kind is Kind.DIRECTORY)
+        files = [entry.path for entry in entries if entry.kind in _FILES]
+        is_large = bundle.size > LARGE_BYTES or len(files) > MANY_FILES
+        self._opened = OpenedFiles(folder, folders, files) if is_large else None
+        self._ever_used: set[bytes] = set()
+        self._unchecked: set[bytes] = set()
+        self._uncompared: set[bytes] = set()
+        self._others_reads = others_reads(folder)
+
+    def is_trusted(self, moment: float) -> bool:
+        """Whether a job may start on it unread. Nothing that the job does is believed without a reading."""
+        return moment <= self._read_at + (TRUST_LARGE_SECONDS if self._opened else 0.0)
+
+    def check(self, moment: float, is_in_use: bool = False) -> None:
+        """Finds out if anything that was read from it before that moment may have been wrong."""
+        self.is_damaged |= self._stamps_now() != self._stamps  # even if it was undone, a job may have met it
+        is_read = moment <= self._read_at if is_in_use else self.is_trusted(moment)
+        if self.is_damaged or is_read:
+            return
+        began = time.monotonic()
+        if not is_in_use:  # the next job is likely to want the same files, and is spared a false start
+            self._unchecked |= self._ever_used
+        if self._is_intact():
+            self._read_at = began
+        else:
+            self.is_damaged = True
+
+    def compare_with_disk(self, moment: float) -> None:
+        """`check` reads the page cache. A job that uses `O_DIRECT` sees the disk's bytes."""
+        if self.is_damaged or moment <= self._compared_at:
+            return
+        began, reads = time.monotonic(), others_reads(self.folder)
+        if reads and reads == self._others_reads:
+            return
+        try:
+            self._note_use(entries := self._entries())
+            files = _files_named(self._uncompared, entries)
+            self._unchecked |= self._uncompared  # the disk is right only if the cache is
+            self._uncompared = set()
+            with ThreadPoolExecutor(READERS) as readers:
+                shares = [files[first::READERS] for first in range(min(READERS, len(files)))]
+                self.is_damaged |= not all(readers.map(self._are_as_on_disk, shares))
+        except (TidepoolError, OSError):
+            self.is_damaged = True
+        self._compared_at, self._others_reads = began, reads
+
+    def _entries(self) -> list[Entry]:
+        return list(map(_readable, read_index(self._bundle, self._source)))
+
+    def _note_use(self, entries: list[Entry]) -> None:
+        used = self._opened.take(self.pids) if self._opened else {entry.path for entry in entries}
+        for paths in self._ever_used, self._unchecked, self._uncompared:
+            paths.update(used)
+
+    def _open(self, cursor: Cursor, entry: Entry) -> AbstractContextManager[int]:
+        place = Place(self.folder, entry.path)
+        return self._opened.unnoticed(cursor, place) if self._opened else cursor.file(place)
+
+    def _all_pass(self, files: list[Entry], test: Callable[[int, Entry], bool]) -> bool:
+        with Cursor() as cursor:
+            for entry in files:
+                with self._open(cursor, entry) as file:
+                    if not test(file, entry):
+                        return False
+        return True
+
+    def _are_as_on_disk(self, files: list[Entry]) -> bool:
+        return self._all_pass(files, lambda file, entry: is_cached_as_on_disk(file, entry.extents))
+
+    def _has_right_content(self, entries: list[Entry]) -> bool:
+        self._note_use(entries)
+        files, self._unchecked = _files_named(self._unchecked, entries), set()
+        regular = {each.path for each in entries if each.kind is Kind.FILE}
+        others = [
+            each
+            for each in entries
+            if (each.target if each.kind is Kind.HARD_LINK else each.path) not in regular
+        ]
+        in_place = survey(others, self.folder, overwrite=True)
+        return all(entry.path in in_place for entry in others) and self._all_pass(files, self._known.is_right)
+
+    def _stamps_now(self) -> bytes:
+        """No program can change a file and keep its change time."""
+
+        def stamp(path: bytes, status: os.stat_result) -> bytes:
+            return b"%s\0%d %d %d\0" % (path, status.st_ino, status.st_mode, status.st_ctime_ns)
+
+        hasher = blake3()
+        with suppress(TidepoolError, OSError), Cursor() as cursor:
+            hasher.update(stamp(b"", self.folder.stat()))
+            for place, status in tree.walk(cursor, self.folder, fifos=True):
+                hasher.update(stamp(place.path, status))
+        return hasher.digest()
+
+    def _is_intact(self) -> bool:
+        try:
+            entries = self._entries()
+            with Cursor() as cursor:
+                found = {each.place.path: each.status for each in tree.walk(cursor, self.folder, fifos=True)}
+            owner = self.folder.stat().st_uid
+            return (
+                found.keys() == {entry.path for entry in entries}
+                and all(_has_rights(found[entry.path], entry, owner) for entry in entries)
+                and self._has_right_content(entries)
+            )
+        except (TidepoolError, OSError):
+            return False
+
+
+def disk_for(bundle: Bundle, source: BlobSource) -> int:
+    """What its files will take. Each takes whole blocks, which a bundle's size leaves out."""
+    return disk_of(read_index(bundle, source))
+
+
+def disk_of(entries: Iterable[Entry]) -> int:
+    return BLOCK_BYTES * sum(map(_blocks_of, entries))
+
+
+def _blocks_of(entry: Entry) -> int:
+    has_block = entry.kind is Kind.DIRECTORY or (
+        entry.kind is Kind.SYMLINK and len(entry.target) > LONGEST_INLINE_LINK
+    )
+    return has_block + sum(-(-length // BLOCK_BYTES) for _, length in entry.extents)
+
+
+def _files_named(paths: set[bytes], entries: list[Entry]) -> list[Entry]:
+    """A hard link is read by its own name, as it may have been unpacked as a copy."""
+    files = {each.path: each for each in entries if each.kind is Kind.FILE}
+    links = (each for each in entries if each.kind is Kind.HARD_LINK and each.target in files)
+    named = [*files.values(), *(replace(files[each.target], path=each.path) for each in links)]
+    return [each for each in named if each.path in paths]
+
+
+def _readable(entry: Entry) -> Entry:
+    """Or an agent that is not root could not check it."""
+    needed = {Kind.DIRECTORY: READ_AND_SEARCH, Kind.FILE: stat.S_IRUSR}.get(entry.kind, 0)
+    return entry if entry.mode & needed == needed else replace(entry, mode=entry.mode | needed)
+
+
+def _has_rights(status: os.stat_result, entry: Entry, owner: int) -> bool:
+    has_own_mode = entry.kind not in (Kind.SYMLINK, Kind.HARD_LINK)
+    return status.st_uid == owner and (
+        not has_own_mode or status.st_mode & PERMISSIONS == entry.mode & PERMISSIONS
+    )

@@ -1,0 +1,1 @@
+"""Connections to other hosts, and the copies that travel on them."""

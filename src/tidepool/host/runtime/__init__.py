@@ -1,1 +1,0 @@
-"""Runs jobs in isolation. `interface` is what the agent sees, and `process` is the bubblewrap runtime."""

@@ -1,0 +1,1 @@
+"""The host's side of its controller and of the vault."""
