@@ -43,7 +43,7 @@ SHUT_DOWN, WITHOUT_FLUSH = 0x8004587D, struct.pack("I", 2)  # the same for ext4 
 COUNT = """n=$(cat n 2>/dev/null || echo 0)
 while [ "$n" -lt "$STEPS" ]; do
     n=$((n + 1)); echo "$TIDEPOOL_JOB $n"; echo "$n" >n
-    printf x >&"$TIDEPOOL_FD"; read -r _ <&"$TIDEPOOL_FD"; sleep 0.2
+    sleep 0.2; [ ! -e "$TIDEPOOL_DUE" ] || exit 85
 done
 echo "$TIDEPOOL_JOB" >result"""
 
@@ -199,7 +199,7 @@ class Drill:
                 job = self._submit(
                     client,
                     JobSpec(
-                        ("sh", "-c", COUNT), env={"STEPS": str(steps)}, checkpoint="files", checkpoint_every=1
+                        ("sh", "-c", COUNT), env={"STEPS": str(steps)}, checkpoint="exit", checkpoint_every=1
                     ),
                 )
                 client.wait(job, timeout=PATIENCE_SECONDS)

@@ -36,7 +36,7 @@ _THREAD_TURN_SECONDS = 0.0002
     metavar="SHARE",
     help="Put the campuses behind NAT, close that share of the labs, and keep killing relays.",
 )
-@click.option("--snapshots", is_flag=True, help="Save the standard jobs by snapshots, in place of files.")
+@click.option("--snapshots", is_flag=True, help="Save the standard jobs by snapshots, in place of exit 85.")
 @click.option("--keep-data", is_flag=True, help="Leave the nodes' folders there too.")
 @click.option("--hook", metavar="MODULE:FUNCTION", help="Called with each event while the pool is up.")
 def main(

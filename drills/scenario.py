@@ -139,10 +139,10 @@ class JobClass(Struct, frozen=True):
     change_time: Duration = 60.0
     input_size: Size = 0  # shared by an array
     result_size: Size = 4096
-    step: Duration = 0.25  # between safe points
+    step: Duration = 0.25  # between looks at TIDEPOOL_DUE
     computes: str | None = None  # a program of drills.computing, which it runs in place of its steps
-    saves: Literal["exit", "restart-files", "background", "vm"] | None = None  # in place of safe points
-    checkpoint: Literal["files", "snapshot"] = "files"  # under snapshots the job has no checkpoint code
+    saves: Literal["exit", "restart-files", "background", "vm"] | None = None  # its state is in memory
+    checkpoint: Literal["exit", "snapshot"] = "exit"  # under snapshots the job has no checkpoint code
     # What the program itself spends, which only a simulation can impose.
     save_time: Duration = 0.0  # to write its state, when a checkpoint is due
     start_time: Duration = 0.0  # to resume
@@ -162,7 +162,7 @@ class JobClass(Struct, frozen=True):
                 ("computes",), "`computes` names a style of drills/computing/job.c, as mapped does."
             )
         if self.computes and self.checkpoint == "snapshot":
-            raise BadValue(("computes",), "A job that `computes` saves itself, and so needs files.")
+            raise BadValue(("computes",), "A job that `computes` saves itself, and so needs `exit`.")
         if 0 in (self.step, self.change_time):
             raise BadValue((), "`step` and `change_time` must be longer than 0s.")
 
@@ -260,7 +260,7 @@ class Scenario(Struct, frozen=True):
     lab_link: Rate | None = None  # replaces every lab's link
     daily_writes: Size | None = None  # replaces every campus's
     restarts: TimeOfDay | None = None  # likewise, in a simulation
-    checkpoint: Literal["files", "snapshot"] | None = None  # replaces every class's
+    checkpoint: Literal["exit", "snapshot"] | None = None  # replaces every class's
     disk_rate: Rate = 200 * MB  # only a simulation can impose it
     server_share: Share = 1.0  # of a baseline's server, in a pool that is scaled down
     hosts: Hosts = Hosts()
@@ -358,7 +358,7 @@ def behind_nat(scenario: Scenario, closed: float) -> Scenario:
 
 
 def under_snapshots(scenario: Scenario) -> Scenario:
-    """Its twin. A job that is there to test a way of saving files keeps that way."""
+    """Its twin. A job that is there to test its own way of saving keeps that way."""
     jobs = (
         job if job.saves or job.computes or job.exits else structs.replace(job, checkpoint="snapshot")
         for job in scenario.jobs

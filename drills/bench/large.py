@@ -79,7 +79,7 @@ def main() -> None:
     command = ("python3", "-c", source, str(options.mb), str(options.random_mb), options.fill)
     disk = options.mb * 10**6 + GIB
     spec = JobSpec(
-        command, checkpoint="files", results=("step",), disk=disk, checkpoint_every=SAVE_EVERY_SECONDS
+        command, checkpoint="exit", results=("step",), disk=disk, checkpoint_every=SAVE_EVERY_SECONDS
     )
     fleet = regular_fleet(1, 3, 1)
     (campus,) = fleet.campuses

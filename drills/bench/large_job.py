@@ -49,23 +49,25 @@ def check(state: int, steps: int) -> None:
 
 def main() -> None:
     began, state, counter = time.time(), os.open("state", os.O_RDWR | os.O_CREAT), Path("step")
-    step = int(counter.read_text()) if guest.resumed_from() else 0
-    if guest.resumed_from():
+    epoch, first_epoch = os.environ["TIDEPOOL_EPOCH"], Path("epoch")
+    step = int(counter.read_text()) if counter.exists() else -1
+    if step < 0:
+        first_epoch.write_text(epoch)
+        os.ftruncate(state, PIECES * PIECE)
+        for index in range(PIECES if sys.argv[3] == "text" else RANDOM_PIECES):
+            os.pwrite(state, first_piece(index), index * PIECE)
+    elif first_epoch.read_text() != epoch:
         check(state, step)
         print(f"exact at step {step}, running from {began}")
         return
-    os.ftruncate(state, PIECES * PIECE)
-    for index in range(PIECES if sys.argv[3] == "text" else RANDOM_PIECES):
-        os.pwrite(state, first_piece(index), index * PIECE)
-    while True:
-        counter.write_text(str(step))
-        print(f"step {step}")
-        guest.safe_point()
-        step += 1
-        for offset, page in changes(step).items():
+    else:
+        for offset, page in changes(step + 1).items():
             os.pwrite(state, page, offset)
         while not guest.due():
             time.sleep(0.05)
+    counter.write_text(str(step + 1))
+    print(f"step {step + 1}")
+    sys.exit(85)
 
 
 if __name__ == "__main__":

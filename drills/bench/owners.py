@@ -40,7 +40,6 @@ SCRIBBLER = """
     while [ $(cat step) -lt 100 ]; do
         head -c 2M /dev/urandom > /tmp/new; rm /tmp/new; sleep 0.2
         echo $(($(cat step) + 1)) > next; mv next step; cat step
-        printf x >&$TIDEPOOL_FD; read _ <&$TIDEPOOL_FD
     done
 """
 
@@ -144,9 +143,9 @@ def network() -> None:
     rate, size = 4 * MIB, 64 * MIB
     with _limited_pool(labs=3, network_rate=rate) as (pool, client):
         (pool.path / "input").write_bytes(os.urandom(size))
-        script = "date +%s.%N; while sleep 0.2; do printf x >&$TIDEPOOL_FD; read _ <&$TIDEPOOL_FD; done"
+        script = "date +%s.%N; exec sleep 3600"
         job = client.submit(
-            JobSpec(("sh", "-c", script), checkpoint="files", checkpoint_every=1),
+            JobSpec(("sh", "-c", script), checkpoint_every=1),
             inputs=[pool.path / "input"],
         )
         began = time.time()

@@ -31,7 +31,7 @@ class Patient:
         }
         spec = JobSpec(
             ("python3", "-S", "standard.py", json.dumps(plan)),
-            checkpoint="files",
+            checkpoint="exit",
             checkpoint_every=save_every,
         )
         self._client = client

@@ -17,7 +17,7 @@ from tidepool.client import Client, JobSpec, JobView
 from tidepool.local.bring_up import bring_up
 from tidepool.local.plan import new_plan, regular_fleet
 
-SCRIPT = "while :; do date > state; printf x >&$TIDEPOOL_FD; read _ <&$TIDEPOOL_FD; sleep 0.1; done"
+SCRIPT = "while :; do date > state; sleep 0.1; done"
 PIECE_BYTES = 1 << 20
 
 
@@ -44,7 +44,7 @@ def main(size: int, way: str, rest: float) -> None:
                     return view
 
                 files = [folder / "reference"]
-                spec = JobSpec(("bash", "-c", SCRIPT), checkpoint="files")
+                spec = JobSpec(("bash", "-c", SCRIPT))
                 job = client.submit(spec, data=files) if way == "data" else client.submit(spec, inputs=files)
                 note("submitted after", job, lambda view: True)
                 note("started after", job, lambda view: view.epoch)

@@ -1,8 +1,8 @@
-"""Measures a snapshot's pause and restore on a real pool, against files for a program that could use either.
+"""Measures a snapshot's pause and restore on a real pool.
 
     python -m drills.bench.snapshots [--runs 3] [--saves 3] [CLASS...]
 
-The kinds take turns. A run's saves are those after the second with the whole state. Then its agent is killed,
+A run's saves are those after the second with the whole state. Then its agent is killed,
 and the restored job says when it ran again, and checks its state. Figures are medians, with ranges.
 """
 
@@ -38,12 +38,10 @@ COLUMNS = (
 )
 
 
-def measure(
-    pool: LocalPool, client: Client, name: str, kind: str, saves: int, found: dict[str, list[float]]
-) -> None:
+def measure(pool: LocalPool, client: Client, name: str, saves: int, found: dict[str, list[float]]) -> None:
     source, (size, changed) = Path(__file__).with_name("snapshots_job.py").read_text(), CLASSES[name]
-    command, room = ("python3", "-c", source, kind, str(size), str(changed)), (size + 100) * MIB
-    job = client.submit(JobSpec(command, checkpoint=kind, memory=room, disk=room, checkpoint_every=4))
+    command, room = ("python3", "-c", source, str(size), str(changed)), (size + 100) * MIB
+    job = client.submit(JobSpec(command, memory=room, disk=room, checkpoint_every=4))
     agents = [pid_of(pool, host) for host in pool.with_role(Role.HOST)]
 
     def next_save() -> JobView:
@@ -89,15 +87,15 @@ def main() -> None:
     fleet = regular_fleet(1, 3, 1)
     campus = replace(fleet.campuses[0], daily_writes=2**50)  # or drafts would fall between the saves
     labs = tuple(replace(lab, memory=8192 * MIB) for lab in campus.labs)
-    found: dict[tuple[str, str], dict[str, list[float]]] = defaultdict(lambda: defaultdict(list))
+    found: dict[str, dict[str, list[float]]] = defaultdict(lambda: defaultdict(list))
     with local_pool(replace(fleet, campuses=(replace(campus, labs=labs),))) as pool, connect(pool) as client:
         for name in options.classes or CLASSES:
-            for kind in ("snapshot", "files") * options.runs:
-                measure(pool, client, name, kind, options.saves, found[name, kind])
+            for _ in range(options.runs):
+                measure(pool, client, name, options.saves, found[name])
     print(f"Load {os.getloadavg()[1]:.0f} on {os.cpu_count()} cores.")
-    print("| State; changed, MiB | Kind | " + " | ".join(COLUMNS) + " |\n|---|---|" + "--:|" * len(COLUMNS))
-    for (name, kind), columns in found.items():
-        print(f"| {name}; {CLASSES[name][1]} | {kind} | {' | '.join(map(_figure, columns.values()))} |")
+    print("| State; changed, MiB | " + " | ".join(COLUMNS) + " |\n|---|" + "--:|" * len(COLUMNS))
+    for name, columns in found.items():
+        print(f"| {name}; {CLASSES[name][1]} | {' | '.join(map(_figure, columns.values()))} |")
 
 
 if __name__ == "__main__":

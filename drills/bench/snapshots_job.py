@@ -1,7 +1,7 @@
-"""The job of `drills.bench.snapshots`: snapshots_job.py KIND STATE_MIB CHANGED_MIB
+"""The job of `drills.bench.snapshots`: snapshots_job.py STATE_MIB CHANGED_MIB
 
-Its state is in memory, and each second it rewrites the same evenly spread pages. Under `files` it writes all
-of it when a checkpoint is due. Once restored, it prints when that was, checks its state and ends.
+Its state is in memory, and each second it rewrites the same evenly spread pages.
+Once restored, it prints when that was, checks its state and ends.
 """
 
 import mmap
@@ -9,15 +9,12 @@ import os
 import sys
 import time
 import zlib
-from pathlib import Path
-
-from tidepool import guest
 
 PAGE, MIB = 4096, 2**20
 
 
 def main() -> None:
-    kind, (size, changed) = sys.argv[1], (int(mib) * MIB for mib in sys.argv[2:])
+    size, changed = (int(mib) * MIB for mib in sys.argv[1:])
     state = mmap.mmap(-1, size, mmap.MAP_PRIVATE)
     total = 0
 
@@ -26,18 +23,12 @@ def main() -> None:
 
     def finish() -> None:
         print(time.time())
-        Path("state").unlink(missing_ok=True)  # or it would be a result
         sys.exit(total != checksum(range(0, size, PAGE)))
 
     def finish_if_restored() -> None:
         if time.time() - time.monotonic() > booted + 0.1:
             finish()
 
-    if os.path.exists("state"):
-        with open("state", "rb") as saved:
-            saved.readinto(state)
-            total = int(saved.read())
-        finish()
     for start in range(0, size, MIB):
         state[start : start + MIB] = os.urandom(MIB)
     total, working = checksum(range(0, size, PAGE)), range(0, size, size // changed * PAGE)[: changed // PAGE]
@@ -52,11 +43,6 @@ def main() -> None:
         for _ in range(200):
             time.sleep(0.005)
             finish_if_restored()
-            if kind == "files" and guest.due():
-                with open("state", "wb") as file:
-                    file.write(state)
-                    file.write(b"%d" % total)
-                guest.safe_point()
 
 
 if __name__ == "__main__":

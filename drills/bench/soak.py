@@ -87,7 +87,7 @@ class Flow:
         spec = JobSpec(
             ("python3", "-S", "standard.py", json.dumps(plan)),
             results=(str(standard.RESULT),),
-            checkpoint="files",
+            checkpoint="exit",
             checkpoint_every=SAVE_EVERY_SECONDS,
         )
         job = self._client.submit(spec, inputs=[standard.__file__, self._scratch / standard.INPUT])

@@ -69,7 +69,7 @@ def run(
 
 @main.command("pinned")
 @click.argument("rows", metavar="ROW...", nargs=-1, required=True, type=click.Choice(list(pinned.ROWS)))
-@click.option("--files", is_flag=True, help="Programs that save themselves, as 0.4.0 needs.")
+@click.option("--files", is_flag=True, help="Programs that save themselves, and exit with 85.")
 @click.option("--daily-writes", metavar="SIZE", help="In place of the default budget.")
 @click.option("--warm-up", default=240.0, show_default=True)
 @click.option("--seconds", default=900.0, show_default=True)

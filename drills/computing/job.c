@@ -1,10 +1,10 @@
 /* A job that computes: job STYLE STATE_MIB WORKING_MIB CHANGE_SECONDS SAVE_SECONDS START_SECONDS [USEFUL_SECONDS]
  *
  * It works in steps of 10 ms, rewrites random pages of its working set, and looks for TIDEPOOL_DUE after each.
- *   mapped  Its state is a mapped file, so a safe point needs no work.
- *   dumps   It works for SAVE_SECONDS, and then writes its memory to a new file.
+ *   mapped  Its state is a mapped file, so it exits with 85 at once.
+ *   dumps   It works for SAVE_SECONDS, writes its memory to a new file, and exits with 85.
  *   plain   It has no checkpoint code. As it cannot tell a restore, it checks its state once VERIFY_AT has passed.
- *   exits   It dumps and exits with 85, and works for START_SECONDS before it loads.
+ * It works for START_SECONDS before it loads its state.
  * `useful` counts the steps' user time alone, so faults and the kernel's work on its pages count as lost.
  * A restored job checks every byte of its state. It ends after USEFUL_SECONDS, or never.
  *
@@ -117,12 +117,6 @@ static long number_in(const char *variable) {
     return text ? atol(text) : 0;
 }
 
-static void offer(void) {
-    char byte = 'x';
-    int descriptor = number_in("TIDEPOOL_FD");
-    need(write(descriptor, &byte, 1) == 1 && read(descriptor, &byte, 1) == 1, "safe point");
-}
-
 static void report_save(void) {
     if (header->due_at) printf("saved at=%.3f took=%.4f\n", header->due_at, now() - header->due_at);
     header->due_at = 0;
@@ -148,7 +142,7 @@ int main(int count, char **arguments) {
     need(count == 7 || count == 8, "six or seven arguments");
     const char *style = arguments[1], *due = strcmp(style, "plain") ? getenv("TIDEPOOL_DUE") : NULL;
     long verify_at = number_in("VERIFY_AT");
-    int is_mapped = !strcmp(style, "mapped"), exits = !strcmp(style, "exits");
+    int is_mapped = !strcmp(style, "mapped");
     page_count = atol(arguments[2]) * PAGES_A_MIB;
     size = (page_count + 1) * PAGE;
     size_t working = atol(arguments[3]) * PAGES_A_MIB, spacing = page_count / working;
@@ -189,9 +183,7 @@ int main(int count, char **arguments) {
         printf("due at=%.3f\n", header->due_at);
         compute(save_seconds);
         if (!is_mapped) dump("state.new"), need(!rename("state.new", "state"), "rename");
-        if (exits) return 85;
-        offer();
-        report_save();
+        return 85;
     }
     verify();
 }

@@ -83,8 +83,6 @@ def submit(name: str, label: str, binary: Path, until: float) -> Run:
     inputs = [f"--input={path}" for path in (binary, *program.inputs)]
     flags = ["--name", name, *inputs, *program.flags(), *(["--label", label] if label else [])]
     flags.append(f"--env=VERIFY_AT={until + 1:.0f}")
-    if "--checkpoint " not in tidepool("submit", "--help"):  # 0.4.0 saves only files
-        flags.remove("--checkpoint=files")
     return Run(name, tidepool("submit", *flags, "--", *program.command()).strip())
 
 

@@ -31,7 +31,7 @@ class Program:
             return [f"--memory={self.state_mib + 300}MB", "--disk=100MB"]
         versions = 1 if self.style == "mapped" else 2
         return [
-            "--checkpoint=files",
+            "--checkpoint=exit",
             f"--memory={self.state_mib + 300}MB",
             f"--disk={versions * self.state_mib + 300}MB",
         ]
@@ -54,7 +54,7 @@ class Example:
         return ["sh", "-ec", f"{self.set_up}; export OMP_NUM_THREADS=1; exec ./job watch {self.program}"]
 
     def flags(self) -> list[str]:
-        return ["--checkpoint=files"] if self.name == "training" else []
+        return []
 
 
 _CLASSES = {"light": (150, 600), "medium": (600, 300), "heavy": (2000, 30)}
@@ -62,12 +62,12 @@ PROGRAMS: dict[str, Program | Example] = {
     "mapped": Program("mapped"),
     "dumps-1.3": Program("dumps", save_seconds=1.3),
     "dumps-5": Program("dumps", save_seconds=5),
-    "exits": Program("exits", save_seconds=1.3, start_seconds=5),
+    "exits": Program("dumps", save_seconds=1.3, start_seconds=5),
     "small-plain": Program("plain"),
     **{f"{name}-plain": Program("plain", 2000, *change) for name, change in _CLASSES.items()},
     **{name: Program("mapped", 2000, *change) for name, change in _CLASSES.items()},
     **{f"{name}-dumps": Program("dumps", 2000, *change) for name, change in _CLASSES.items()},
-    **{f"{name}-exits": Program("exits", 2000, *change, 0, 3) for name, change in _CLASSES.items()},
+    **{f"{name}-exits": Program("dumps", 2000, *change, 0, 3) for name, change in _CLASSES.items()},
     "gromacs": Example(
         "gromacs",
         "gmx -quiet solvate -cs spc216.gro -box 4 -o water.gro -p water.top >&2; "

@@ -42,7 +42,7 @@ def guards() -> None:
         assert sh(f"{admin} logs {job}").split() == ["1", "2"]
         say(f"{what} cost only the instance:\n{sh(f'{admin} history {job}')}")
 
-    for kind in ("files", "snapshot"):
+    for kind in ("exit", "snapshot"):
         job = sh(f"{submit} --checkpoint {kind} -- python3 -c 'b\"x\" * (1 << 30)'")
         sh(f"{admin} wait {job} --timeout 3m", check=False)
         assert field(admin, job, "reason_code") == "memory_limit", sh(f"{admin} status {job}")

@@ -29,7 +29,7 @@ from drills.history.upkeep import restarted
 from drills.record import Withdraw
 from drills.scenario import Action
 
-_SAVERS = ("exit", "background", "exit-snapshots", "restart-files-snapshots", "background-snapshots", "vm")
+_SAVERS = ("exit", "exit-snapshots", "restart-files-snapshots", "background-snapshots", "vm")
 _SNAPSHOTS = ["snapshots whose last link was read from a disk", "restores from a snapshot"]
 _WANTED = {
     "promises-rescues": ["gaps in saved numbers", "drafts saved after their runner's death"],

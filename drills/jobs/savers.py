@@ -1,6 +1,6 @@
 """The standard job's chain of output, from a program that keeps its state in memory: savers.py PLAN.
 
-It is saved in one of the ways that need no plain safe point, and writes the standard job's state file whole.
+It saves itself in the way that its plan names, and writes the standard job's state file whole.
 Under snapshots it cannot tell that it was restored, and so prints as unchanged.py does.
 """
 

@@ -1,6 +1,7 @@
 """The standard drill job: standard.py PLAN. It needs only the standard library, and mostly sleeps.
 
 It keeps its state in a mapped file, rewrites random pages of it, and verifies all of it at every start.
+It exits with 85 when a checkpoint is due. With `offers` in its plan, it offers safe points as 0.5 had them.
 Each line of output ends with a hash of itself and the line before. Lines hold fresh randomness, so no two
 instances write the same, and a splice, a gap, a repeat or a resume from another state breaks the chain.
 """
@@ -21,6 +22,7 @@ if TYPE_CHECKING:
     from typing import Any
 
 PAGE = 4096
+SAVED = 85  # the exit code that asks for a checkpoint
 STATE, INPUT, RESULT = Path("state.bin"), Path("input.bin"), Path("result.bin")
 HEAD_MARK = b"its-head"  # at both ends of the page of memory on which unchanged.py keeps its last link
 OVERSLEEP_SECONDS = 0.005  # the most by which a late step shortens the next; any more counts as lost
@@ -45,10 +47,11 @@ def steps_in(length: float, step: float) -> int:
 
 
 class State:
-    """Page 0 holds the step, the chain's head and the sum of the other pages' checksums."""
+    """Page 0 holds the step, the chain's head, the sum of the other pages' checksums and the epoch."""
 
     step: int
     chain: str
+    epoch: str
 
     def __init__(self, size: int) -> None:
         self.is_new = not STATE.exists()
@@ -61,8 +64,8 @@ class State:
             page: zlib.crc32(self._map[page * PAGE : (page + 1) * PAGE], page) for page in self.pages
         }
         self._total = sum(self._sums.values())
-        self.step, self.chain, expected = (
-            (0, "", self._total) if self.is_new else json.loads(self._map[:PAGE])
+        self.step, self.chain, expected, self.epoch = (
+            (0, "", self._total, "") if self.is_new else json.loads(self._map[:PAGE])
         )
         if expected != self._total:
             sys.exit(f"The state is not the one that step {self.step} left.")
@@ -78,20 +81,22 @@ class State:
         text = text_of(kind, facts | {"step": self.step})
         self.chain = link(self.chain, text)
         print(text, self.chain, flush=True)
-        self._map[:PAGE] = json.dumps([self.step, self.chain, self._total]).encode().ljust(PAGE)
+        self._map[:PAGE] = json.dumps([self.step, self.chain, self._total, self.epoch]).encode().ljust(PAGE)
 
 
-def safe_point() -> None:
-    if descriptor := os.environ.get("TIDEPOOL_FD"):
-        os.write(int(descriptor), b"x")
-        os.read(int(descriptor), 1)
+def save_if_due(offers: bool) -> None:
+    if offers:
+        os.write(descriptor := int(os.environ["TIDEPOOL_FD"]), b"x")
+        os.read(descriptor, 1)
+    elif os.path.exists(os.environ.get("TIDEPOOL_DUE", "")):
+        sys.exit(SAVED)
 
 
 def compute(command: list[str]) -> None:
-    """That program offers the safe points, and checks its own state. What it prints is not in the chain."""
+    """That program saves itself, and checks its own state. What it prints is not in the chain."""
     pid = os.posix_spawn(command[0], command, os.environ, file_actions=[(os.POSIX_SPAWN_DUP2, 2, 1)])
-    if os.waitpid(pid, 0)[1]:
-        sys.exit("The program failed.")
+    if code := os.waitstatus_to_exitcode(os.waitpid(pid, 0)[1]):
+        sys.exit(code if code == SAVED else "The program failed.")
 
 
 def read_plan() -> "tuple[dict[str, Any], float, int]":
@@ -108,9 +113,11 @@ def main() -> None:
     plan, length, size = read_plan()
     program = plan.get("program")
     state = State(0 if program else size)
-    epoch = os.environ.get("TIDEPOOL_EPOCH", 0)
+    epoch = os.environ.get("TIDEPOOL_EPOCH", "0")
     job, checkpoint = os.environ.get("TIDEPOOL_JOB", ""), os.environ.get("TIDEPOOL_CHECKPOINT", 0)
-    state.say("start", job=job, epoch=epoch, checkpoint=checkpoint)
+    if state.epoch != epoch:  # exit 85 leaves it as it is
+        state.epoch = epoch
+        state.say("start", job=job, epoch=epoch, checkpoint=checkpoint)
 
     if program:
         compute([*program, str(length)])
@@ -128,7 +135,7 @@ def main() -> None:
         time.sleep(max(0, length / steps - behind - (time.monotonic() - began)))
         behind = min(behind + time.monotonic() - began - length / steps, max(behind, OVERSLEEP_SECONDS))
         if state.step < steps:
-            safe_point()
+            save_if_due(plan.get("offers", False))
     RESULT.write_bytes(result_of(state.chain, plan["result_size"]))
 
 

@@ -63,11 +63,12 @@ class Version:
         return json.loads(self(*arguments, "--json"))
 
     def submit(self, key: str, kind: JobClass, length: float) -> str:
-        """The standard job, as every release takes it: with the default kind of checkpoint."""
+        """The standard job, as every release takes it: with the default kind of checkpoint, and offers."""
         batch = Batch("admin", kind, (Task(length, 8 * MB),))
         with tempfile.TemporaryDirectory() as scratch:
             arguments = submit_arguments(key, batch, Path(scratch))
             arguments.remove(f"--checkpoint={kind.checkpoint}")
+            arguments[-1] = json.dumps(json.loads(arguments[-1]) | {"offers": True})
             return self("submit", *arguments).strip()
 
     def check(self, job: str, kind: JobClass, length: float, output: str, folder: Path) -> None:

@@ -3,7 +3,6 @@
 import json
 import os
 import shutil
-import socket
 import subprocess
 import sys
 
@@ -26,28 +25,19 @@ PLAN = {
 }
 
 
-def run(work, epoch, checkpoint, safe_points=None):
-    """Returns its stdout and stderr. It is killed at that many safe points."""
+def run(work, epoch, checkpoint, is_due=False):
+    """Returns its stdout and stderr."""
     work.mkdir(exist_ok=True)
     (work / standard.INPUT).touch()
-    ours, theirs = socket.socketpair()
-    names = {"JOB": "7", "EPOCH": epoch, "CHECKPOINT": checkpoint, "FD": theirs.fileno()}
-    with ours, theirs:
-        job = subprocess.Popen(
-            [sys.executable, standard.__file__, json.dumps(PLAN)],
-            cwd=work,
-            env=os.environ | {f"TIDEPOOL_{name}": str(value) for name, value in names.items()},
-            pass_fds=[theirs.fileno()],
-            stdout=subprocess.PIPE,
-            stderr=subprocess.PIPE,
-        )
-        theirs.close()
-        offered = 0
-        while ours.recv(1) and (offered := offered + 1) != safe_points:
-            ours.send(b"\n")
-        if safe_points:
-            job.kill()
-        return job.communicate()
+    names = {"JOB": "7", "EPOCH": epoch, "CHECKPOINT": checkpoint, "DUE": work if is_due else ""}
+    job = subprocess.run(
+        [sys.executable, standard.__file__, json.dumps(PLAN)],
+        cwd=work,
+        env=os.environ | {f"TIDEPOOL_{name}": str(value) for name, value in names.items()},
+        capture_output=True,
+    )
+    assert (job.returncode == standard.SAVED) == is_due
+    return job.stdout, job.stderr
 
 
 def check(folder, output, resumed_from=1):
@@ -59,7 +49,7 @@ def check(folder, output, resumed_from=1):
 @pytest.fixture
 def saved(tmp_path):
     """The output up to a checkpoint, whose state is in `results`."""
-    return run(tmp_path / "results", epoch=1, checkpoint=0, safe_points=2)[0]
+    return b"".join(run(tmp_path / "results", epoch=1, checkpoint=0, is_due=True)[0] for _ in range(2))
 
 
 def test_a_resumed_job_passes(tmp_path, saved):
@@ -70,7 +60,7 @@ def test_a_resumed_job_passes(tmp_path, saved):
 
 def test_output_that_a_stale_instance_added_fails(tmp_path, saved):
     shutil.copytree(tmp_path / "results", tmp_path / "stale")
-    stale = run(tmp_path / "stale", 1, 0, safe_points=1)[0]
+    stale = run(tmp_path / "stale", 1, 0, is_due=True)[0]
     with pytest.raises(WrongAnswer, match="chain breaks"):
         check(tmp_path, saved + stale + run(tmp_path / "results", 2, 1)[0])
 

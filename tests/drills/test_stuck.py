@@ -17,7 +17,7 @@ def test_a_stuck_process_is_shown_with_its_files_and_its_state(tmp_path):
 def test_a_scenarios_twin_takes_snapshots_of_all_but_the_jobs_that_test_another_way():
     scenarios = Path(__file__).parents[2] / "drills/scenarios"
     plain = read_scenario(scenarios / "promises-hosts.toml")
-    assert {job.checkpoint for job in plain.jobs} == {"files"}
+    assert {job.checkpoint for job in plain.jobs} == {"exit"}
     assert {job.checkpoint for job in under_snapshots(plain).jobs} == {"snapshot"}
     savers = read_scenario(scenarios / "promises-savers.toml")
     own_ways = [job for job in savers.jobs if job.saves]

@@ -56,7 +56,7 @@ def hook(event):
 """
 
 
-@pytest.fixture(scope="module", params=["files", "snapshot"])
+@pytest.fixture(scope="module", params=["exit", "snapshot"])
 def folder(tmp_path_factory, request):
     folder = tmp_path_factory.mktemp("witnessed")
     (folder / "small.toml").write_text(f'checkpoint = "{request.param}"{SCENARIO}')

@@ -18,10 +18,10 @@ _PATIENCE_SECONDS = 90.0
 _SCRIPT = f"""touch lines
 while [ $(wc -l < lines) -lt {_STEPS} ]; do
     line=$(cat /proc/sys/kernel/random/uuid); echo $line >> lines; echo $line
-    printf x >&$TIDEPOOL_FD; read _ <&$TIDEPOOL_FD; sleep 0.25
+    sleep 0.25; [ ! -e "$TIDEPOOL_DUE" ] || exit 85
 done
 cat lines >&2"""
-_JOB = JobSpec(("sh", "-c", _SCRIPT), memory=128 * MB, disk=64 * MB, checkpoint="files", checkpoint_every=1.0)
+_JOB = JobSpec(("sh", "-c", _SCRIPT), memory=128 * MB, disk=64 * MB, checkpoint="exit", checkpoint_every=1.0)
 
 
 async def resume_jobs(scene: Scene) -> None:

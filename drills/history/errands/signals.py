@@ -42,7 +42,7 @@ async def signal_jobs(scene: Scene) -> None:
 
 def _signal_one(pool: Client, number: Signals, whom: str, mark: float) -> Signalled:
     spec = JobSpec(
-        ("sh", "-c", _SCRIPT), env={"MARK": str(mark)}, memory=128 * MB, disk=64 * MB, checkpoint="files"
+        ("sh", "-c", _SCRIPT), env={"MARK": str(mark)}, memory=128 * MB, disk=64 * MB, checkpoint="exit"
     )
     job, deadline = pool.submit(spec), time.monotonic() + _PATIENCE_SECONDS
     while not (epoch := _send(number, whom, str(mark))) and time.monotonic() < deadline:
