@@ -81,6 +81,7 @@ def _variable(text: str) -> tuple[str, str]:
 )
 @click.option("--after", multiple=True, metavar="JOB", help="Start once that job or array has succeeded.")
 @click.option("--success-codes", multiple=True, type=Parsed("n,...", _codes), help="Default: 0.")
+@click.option("--leftovers", metavar="RULE", help="For what outlives the command: wait (default) or kill.")
 @click.option("--memory", type=SIZE, help="Default: 2GB.")
 @click.option("--disk", type=SIZE, help="Default: 6GB.")
 @click.option("--cores", type=int, metavar="N", help="Default: 1.")

@@ -72,6 +72,7 @@ class JobFile(Struct, frozen=True):
     after: tuple[object, ...] | None = None
     success_codes: tuple[int, ...] | None = None
     campuses: tuple[str, ...] | None = None
+    leftovers: str | None = None
 
     def overridden_by(self, flags: "JobFile") -> "JobFile":
         """Flags win. Their variables, inputs and data join the file's, and replace those of the same name."""

@@ -7,6 +7,7 @@ from tidepool.client.convert import htcondor, slurm
 from tidepool.client.convert.conversion import Conversion
 from tidepool.config.reader import read_text
 from tidepool.model.errors import Code, TidepoolError
+from tidepool.model.spec import KILL
 
 
 def converted(path: Path) -> Conversion:
@@ -17,4 +18,5 @@ def converted(path: Path) -> Conversion:
         htcondor.convert(conversion)
     else:
         raise TidepoolError(Code.INVALID, f"{path} has no `queue` or #SBATCH line. Is it the right file?")
+    conversion.settings["leftovers"] = KILL  # as both schedulers do
     return conversion
