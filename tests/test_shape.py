@@ -2,6 +2,7 @@
 
 import ast
 import re
+from collections import Counter
 from functools import cache
 from graphlib import TopologicalSorter
 from pathlib import Path
@@ -23,6 +24,23 @@ MODULES = modules_in(SOURCE)
 DRILLS = modules_in(ROOT / "drills")
 
 CORES = ("model", "policy", "broker.core", "broker.replication.cold_start", "site.controller", "host.core")
+# Each folder, with the folders beside it that it must not import.
+APART = {
+    "drivers.sandbox": ("drivers.exit", "drivers.vm"),
+    "drivers.exit": ("drivers.snapshot", "drivers.vm"),
+    "drivers.snapshot": ("drivers.vm",),
+    "drivers.vm": ("drivers.snapshot",),
+    "host.lending": ("host.instance", "host.inputs", "host.peers"),
+    "host.peers": ("host.instance", "host.inputs"),
+    "host.servers": ("host.instance", "host.peers"),
+    "host.inputs": ("host.instance",),
+    "broker.core.accounts": ("broker.core.recovery",),
+    "broker.core.placement": ("broker.core.recovery",),
+    "site.services": ("site.links", "site.reconcile"),
+    "site.placement": ("site.links", "site.reconcile"),
+    "site.links": ("site.reconcile",),
+}
+MOST_MODULES_IN_A_FOLDER = 45
 # A name with a dot allows only that part of its module.
 WITHOUT_IO = {
     *("__future__", "bisect", "collections", "contextlib", "dataclasses", "enum", "fractions", "functools"),
@@ -97,6 +115,25 @@ def test_imports_run_down_the_table():
         if package_of(other) != package_of(module) and depths[package_of(other)] <= depths[package_of(module)]
     ]
     assert not wrong
+
+
+@pytest.mark.parametrize("folder", APART)
+def test_a_subfolder_keeps_apart_from_its_neighbours(folder):
+    assert all(f"tidepool.{each}" in MODULES for each in (folder, *APART[folder]))
+    wrong = [
+        f"{module} imports {other}"
+        for module in MODULES
+        if is_under(module, f"tidepool.{folder}")
+        for other in sorted(ours_in(module))
+        if any(is_under(other, f"tidepool.{each}") for each in APART[folder])
+    ]
+    assert not wrong
+
+
+def test_every_folder_says_what_it_is_for_and_is_small_enough_to_read():
+    for folder, count in Counter(path.parent for path in MODULES.values()).items():
+        assert ast.get_docstring(ast.parse((folder / "__init__.py").read_text())), folder
+        assert count <= MOST_MODULES_IN_A_FOLDER, folder
 
 
 @pytest.mark.parametrize("modules", [MODULES, DRILLS], ids=["tidepool", "drills"])

@@ -1,6 +1,6 @@
 # 115: a revoked node was still told where the servers are, and pings go without TLS
 
-State: fixed as far as it can be.
+State: fixed as far as it can be. What is left is [not promised](../../docs/guarantees.md#what-is-not-promised).
 
 Admitted in the journal.
 

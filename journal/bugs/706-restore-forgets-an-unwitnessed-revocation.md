@@ -1,6 +1,6 @@
 # 706: a restore undid a revocation that no controller heard of
 
-State: open, if no old ledger can be read.
+State: a limit, if no old ledger can be read. What is left is [not promised](../../docs/guarantees.md#what-is-not-promised).
 
 Found by independent testing of the operator's tools.
 
