@@ -20,7 +20,7 @@ from tidepool.config.fields import Duration, Size, parsed_by
 from tidepool.config.reader import BadValue, read_toml
 from tidepool.image.layout import require_image
 from tidepool.model.errors import Code, TidepoolError
-from tidepool.model.limits import check_data_names, check_spec
+from tidepool.model.limits import MIN_SIZE_BYTES, check_data_names, check_spec
 from tidepool.model.rows import Row, as_sent, spec_as_sent, spec_for
 from tidepool.model.spec import (
     CONTENTS,
@@ -36,6 +36,7 @@ if TYPE_CHECKING:
     from tidepool.client.table import Table
 
 _FOLDERS = ("software", "image")
+_GROWS_FROM = {"max_memory": "memory", "max_disk": "disk"}
 
 
 def signal_name(text: str) -> str:
@@ -73,6 +74,11 @@ class JobFile(Struct, frozen=True):
     success_codes: tuple[int, ...] | None = None
     campuses: tuple[str, ...] | None = None
     leftovers: str | None = None
+    max_memory: Size | None = None
+    max_disk: Size | None = None
+    priority: int | None = None
+    max_running: int | None = None
+    notify: tuple[str, ...] | None = None
 
     def overridden_by(self, flags: "JobFile") -> "JobFile":
         """Flags win. Their variables, inputs and data join the file's, and replace those of the same name."""
@@ -161,8 +167,11 @@ class CheckedJobFile(JobFile, frozen=True):
                 if type(word) not in (str, int):  # 1.10 would become "1.1"
                     raise BadValue((key,), f"`{key}`: write {word!s:.40} as text in quotes.")
         for key, value in self._settings().items():
+            alone: dict[str, Any] = {"command": ("true",), key: value}
+            if key in _GROWS_FROM:
+                alone[_GROWS_FROM[key]] = MIN_SIZE_BYTES
             try:
-                check_spec(JobSpec(**{"command": ("true",), key: value}))
+                check_spec(JobSpec(**alone))
             except TidepoolError as error:
                 raise BadValue((key,), error.message) from None
         for key in _FOLDERS:

@@ -30,6 +30,8 @@ _PARSERS: dict[str, Callable[[str], object]] = {
     "campuses": lambda text: tuple(map(str.strip, text.split(","))),
     "memory": parse_size,
     "disk": parse_size,
+    "max_memory": parse_size,
+    "max_disk": parse_size,
     "time_limit": parse_duration,
     "checkpoint_every": parse_duration,
 }

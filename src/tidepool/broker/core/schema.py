@@ -283,6 +283,8 @@ class Submission(Struct, frozen=True, omit_defaults=True, gc=False):
     def spec_of(self, task: int) -> JobSpec:
         """As its controller and its host get it."""
         spec = self.spec
+        if spec.priority or spec.max_running or spec.notify:  # which an earlier release could not read
+            spec = replace(spec, priority=0, max_running=None, notify=())
         if task in self.origins:
             spec = replace(spec, resume=self.origins[task])
         elif spec.excerpts:
