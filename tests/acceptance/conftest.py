@@ -17,7 +17,7 @@ from tidepool.model.errors import UNEXPECTED
 
 RECORDER = Path(__file__).with_name("recorder.sh")
 PATIENCE_SECONDS = 120
-BEGUN_BYTES = 16  # over one line of output. A snapshot, unlike a safe point, may come before any.
+BEGUN_BYTES = 16  # over one line of output. A snapshot, unlike an exit with 85, may come before any.
 
 
 class World:
@@ -70,7 +70,7 @@ class World:
     def record(self, *flags, **variables):
         """Submits recorder.sh, which runs until `finish`."""
         settings = [f"--env={name}={value}" for name, value in variables.items()]
-        is_saved_by_hand = self.snapshots and "ONE_SAFE_POINT" in variables
+        is_saved_by_hand = self.snapshots and "ONE_SAVE" in variables
         every = "1h" if is_saved_by_hand else "1s"
         flags = ("-i", RECORDER, *self.saving, "--checkpoint-every", every, *flags, *settings)
         job = self.submit(*flags, "--", "sh", RECORDER.name)
@@ -140,7 +140,7 @@ class World:
 @pytest.fixture
 def checkpoint():
     """How the recorder is saved, unless the test is marked `both_ways`."""
-    return "files"
+    return "exit"
 
 
 @pytest.fixture

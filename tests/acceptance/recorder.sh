@@ -11,15 +11,17 @@ say() {
 [ "$TIDEPOOL_EPOCH" != "${SILENT_EPOCH:-}" ] || exec sleep 1000
 [ -e ballast ] || head -c "${BALLAST:-0}" /dev/urandom >ballast
 lines=$(cat record 2>/dev/null | wc -l)
-say start "$TIDEPOOL_CHECKPOINT"
+[ -e /tmp/started ] || say start "$TIDEPOOL_CHECKPOINT" # once an instance, however often it exits with 85
+: >/tmp/started
 until [ -e "/tmp/finish-$TIDEPOOL_JOB" ]; do
     read -r noise </proc/sys/kernel/random/uuid
     say "$noise"
     if [ "${SAVES:-}" = snapshot ]; then
         :
-    elif [ -z "${ONE_SAFE_POINT:-}" ] || [ "$lines" = 2 ] || [ "$TIDEPOOL_EPOCH" != 1 ]; then
-        printf x >&"$TIDEPOOL_FD"
-        read -r _ <&"$TIDEPOOL_FD"
+    elif [ -n "${ONE_SAVE:-}" ] && [ "$TIDEPOOL_EPOCH" = 1 ]; then
+        [ "$lines" != 2 ] || exit 85
+    elif [ -e "$TIDEPOOL_DUE" ]; then
+        exit 85
     fi
     sleep 0.05
 done

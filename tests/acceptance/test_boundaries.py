@@ -58,7 +58,7 @@ def test_a_job_reaches_nothing_outside_and_its_links_lead_capture_and_fetch_nowh
 
 async def test_a_host_that_talks_nonsense_or_speaks_for_anothers_job_changes_nothing(up, tmp_path):
     world = up(labs=4)
-    job = world.record(ONE_SAFE_POINT=1)
+    job = world.record(ONE_SAVE=1)
     before = world.saved(job)
     [name] = set(world.hosts) - {before.host, *(holder.host for holder in before.holders)}
     [ticket] = (state.parent.name for state in found_in(world.node(before.host), "data/work/*/state"))

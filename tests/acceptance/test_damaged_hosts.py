@@ -6,13 +6,13 @@ from contextlib import suppress
 
 import pytest
 
-from tests.acceptance.twins import SAFE_POINT, both_ways
+from tests.acceptance.twins import EXIT_IF_DUE, both_ways
 from tests.live_folders import found_in
 
 pytestmark = pytest.mark.timeout(180)
 
 MARK = b"a page that never changes. " * 100
-UNTIL_TOLD = f"until [ -e /tmp/finish-$TIDEPOOL_JOB ]; do date +%N > count; {SAFE_POINT}; sleep 0.1; done"
+UNTIL_TOLD = f"until [ -e /tmp/finish-$TIDEPOOL_JOB ]; do date +%N > count; {EXIT_IF_DUE}; sleep 0.1; done"
 
 
 def flip(path, offset):
@@ -107,7 +107,11 @@ def test_cached_software_and_inputs_that_rot_are_fetched_again(up):
 
 def test_a_job_may_print_many_times_its_disk_and_leaves_no_folder_when_it_is_removed(up):
     world = up()
-    script = f"for i in $(seq 200); do head -c 1000000 /dev/zero; {SAFE_POINT}; sleep 0.02; done"
+    script = f"""
+        for i in $(seq $(($(cat n 2>/dev/null) + 1)) 200); do
+            head -c 1000000 /dev/zero; echo $i >n; {EXIT_IF_DUE}; sleep 0.02
+        done
+    """
     job = world.submit(*world.saving, "--disk", "32M", "--", "sh", "-c", script)
     view = world.status(job, lambda view: view.is_over or view.state == "held")
     assert (view.state, view.exit_code) == ("succeeded", 0)

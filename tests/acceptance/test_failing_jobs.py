@@ -1,7 +1,10 @@
 """What a researcher sees when a job goes wrong by itself, and what is left of it once the hosts are wiped."""
 
-SAFE_POINT = "printf x >&$TIDEPOOL_FD; read _ <&$TIDEPOOL_FD"
-SAVED_ONCE = f"echo start >>log; [ $TIDEPOOL_CHECKPOINT != 0 ] || while :; do {SAFE_POINT}; sleep .05; done"
+SAVED_ONCE = """
+[ -e /tmp/started ] || echo start | tee /tmp/started >>log
+[ -s saved ] || { echo yes >saved; exit 85; }
+[ $TIDEPOOL_CHECKPOINT != 0 ] || exec sleep 999
+true"""
 
 
 def test_a_job_past_its_memory_or_disk_is_held_and_resumes_with_more(up):
@@ -12,7 +15,7 @@ def test_a_job_past_its_memory_or_disk_is_held_and_resumes_with_more(up):
     }
     jobs = {
         limit: world.submit(
-            "--checkpoint=files", f"--{limit}=50MB", "--", "sh", "-c", f"{SAVED_ONCE}; {script}; cat log"
+            "--checkpoint=exit", f"--{limit}=50MB", "--", "sh", "-c", f"{SAVED_ONCE}; {script}; cat log"
         )
         for limit, script in excess.items()
     }
@@ -30,16 +33,16 @@ def test_a_job_past_its_memory_or_disk_is_held_and_resumes_with_more(up):
 
 def test_a_pool_of_one_lab_says_what_is_at_risk_and_keeps_what_failed_jobs_left(up):
     world = up(labs=1)
-    unsaved = world.submit("--checkpoint=files", "--", "sh", "-c", SAVED_ONCE)
+    unsaved = world.submit("--checkpoint=exit", "--", "sh", "-c", SAVED_ONCE)
     world.status(unsaved, lambda view: view.state == "running")
     said = world.run("status", unsaved).stdout
     assert "nothing is saved" in said and "At risk" in said and "the pool has only one" in said
 
     hung = world.submit(
-        "--checkpoint=files", "--time-limit=1s", "--", "sh", "-c", "echo begun | tee part; sleep 999"
+        "--checkpoint=exit", "--time-limit=1s", "--", "sh", "-c", "echo begun | tee part; sleep 999"
     )
     forgetful = world.submit(
-        "--checkpoint=files", "--result=answer.txt", "--", "sh", "-c", "echo begun | tee part"
+        "--checkpoint=exit", "--result=answer.txt", "--", "sh", "-c", "echo begun | tee part"
     )
     assert world.run("wait", hung, "--timeout=1.5s", check=False).returncode == 124  # queueing is free
     assert "waiting for a free slot (1 host: 1 busy)" in world.status(hung).reason

@@ -27,7 +27,7 @@ def rot(world, host, job):
 @both_ways
 def test_a_woken_instance_commits_nothing_and_is_stopped(up, exits):
     world = up(labs=4)
-    job = world.record(ONE_SAFE_POINT=1) if exits else world.record()  # or a refused save ends it first
+    job = world.record(ONE_SAVE=1) if exits else world.record()  # or a refused save ends it first
     stale = world.saved(job)
     world.local("pause", stale.host)
     successor = world.restored(job, stale)
@@ -56,7 +56,7 @@ def test_a_woken_instance_commits_nothing_and_is_stopped(up, exits):
 @both_ways
 def test_a_job_with_no_good_copy_in_reach_is_stranded_until_one_returns(up):
     world = up()
-    job = world.record(ONE_SAFE_POINT=1)
+    job = world.record(ONE_SAVE=1)
     before = world.saved(job)
     rotten, sound = (holder.host for holder in before.holders)
     world.local("kill", "campus1")
@@ -77,7 +77,7 @@ def test_a_job_with_no_good_copy_in_reach_is_stranded_until_one_returns(up):
 @both_ways
 def test_copies_that_rot_after_they_were_vouched_for_are_never_started(up):
     world = up()
-    job = world.record(ONE_SAFE_POINT=1)
+    job = world.record(ONE_SAVE=1)
     before = world.saved(job)
     for holder in before.holders:
         rot(world, holder.host, job)
@@ -132,7 +132,7 @@ def test_a_job_that_is_evicted_twenty_times_is_over_only_at_its_true_end(up):
 @both_ways
 def test_no_restore_waits_on_idle_hosts_that_fell_silent_with_the_runner(up):
     world = up(labs=6)
-    job = world.record(ONE_SAFE_POINT=1)
+    job = world.record(ONE_SAVE=1)
     before = world.saved(job)
     holders = {holder.host for holder in before.holders}
     world.local("pause", *set(world.hosts) - holders)

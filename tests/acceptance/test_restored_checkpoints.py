@@ -5,12 +5,12 @@ import shutil
 import pytest
 
 from tests.acceptance.test_after_a_restore import BROKER, SITE, back_up, has_heard_of
-from tests.acceptance.twins import SAFE_POINT, both_ways
+from tests.acceptance.twins import EXIT_IF_DUE, both_ways
 
 COUNT = f"""
 until [ -e /tmp/finish-$TIDEPOOL_JOB ]; do
     echo x; echo x >>count
-    {SAFE_POINT}; sleep 0.1
+    {EXIT_IF_DUE}; sleep 0.1
 done
 echo failing >&2; exit 3
 """

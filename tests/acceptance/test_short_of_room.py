@@ -31,9 +31,9 @@ def test_under_overload_jobs_are_queued_or_refused_with_a_reason_and_none_is_evi
 def test_a_full_peer_is_sent_nothing_and_takes_copies_again_once_it_has_room(up):
     world = up(labs=[RUNNER, "", 'disk = "12MB"'])
     flags = ("--label", "runner", "--disk", "16MB")
-    first = world.record(*flags, BALLAST=8 * MIB, ONE_SAFE_POINT=1)
+    first = world.record(*flags, BALLAST=8 * MIB, ONE_SAVE=1)
     world.saved(first)
-    second = world.record(*flags, BALLAST=8 * MIB, ONE_SAFE_POINT=1)
+    second = world.record(*flags, BALLAST=8 * MIB, ONE_SAVE=1)
     assert not world.status(second, lambda view: "can hold a copy" in view.reason).saved_checkpoint
     assert not (world.node("lab3-host1") / "data/copies/jobs" / second).exists()
     world.finish(first)

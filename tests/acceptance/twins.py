@@ -1,7 +1,7 @@
-"""Runs a test twice: with jobs that save their own files, and with jobs that are saved unchanged."""
+"""Runs a test twice: with jobs that exit with 85 to be saved, and with jobs that are saved unchanged."""
 
 import pytest
 
-both_ways = pytest.mark.parametrize("checkpoint", ["files", "snapshot"])
+both_ways = pytest.mark.parametrize("checkpoint", ["exit", "snapshot"])
 
-SAFE_POINT = '[ "$SAVES" = snapshot ] || { printf x >&$TIDEPOOL_FD; read _ <&$TIDEPOOL_FD; }'
+EXIT_IF_DUE = "[ ! -e $TIDEPOOL_DUE ] || exit 85"  # which it never is under snapshots

@@ -205,17 +205,17 @@ def offer_everywhere(pool, features):
 
 def test_status_says_that_an_old_host_takes_no_snapshots(pool):
     job = pool.running()
-    assert pool.status(job).checkpoint == "files"
+    assert pool.status(job).checkpoint == "exit"
     assert "is upgraded, it saves a job only at safe points" in pool.status(job).reason
     offer_everywhere(pool, FEATURES)
     assert pool.status(job).checkpoint == "snapshot"
     assert "upgraded" not in pool.status(job).reason
 
 
-def test_hosts_whose_snapshots_fail_take_only_jobs_that_save_files(pool):
+def test_hosts_whose_snapshots_fail_take_only_jobs_that_save_at_exit(pool):
     offer_everywhere(pool, set(FEATURES) - {SNAPSHOTS})
     assert "no host can take snapshots" in refused(Code.INVALID, pool.submit)
-    assert pool.status(pool.submit(checkpoint="files")).checkpoint == "files"
+    assert pool.status(pool.submit(checkpoint="exit")).checkpoint == "exit"
 
 
 def test_status_says_how_much_work_is_at_risk(pool):
@@ -243,3 +243,12 @@ def test_a_campus_is_sent_no_more_jobs_at_once_than_it_can_place_between_two_bea
         pool.say("north", Load(400, pool.seen["north"], 0, {}))
         pool.wait(1)
         assert len(pool.dispatched()) == sent
+
+
+def test_hosts_are_told_that_files_means_snapshots_and_old_ones_get_no_job_that_saves_at_exit(pool):
+    offer_everywhere(pool, set(FEATURES) - {"saves_at_exit"})
+    assert "knows `saves_at_exit`" in refused(Code.INVALID, lambda: pool.submit(checkpoint="exit"))
+    job = pool.submit(checkpoint="files")
+    assert pool.status(job).checkpoint == "snapshot"
+    pool.say("north", site.Load(1, 0, 0, {}))
+    assert {news.spec.checkpoint for _, news in pool.take_mail(site.JobNews) if news.spec} == {"snapshot"}

@@ -284,7 +284,7 @@ def test_a_failed_capture_is_reported_until_one_succeeds():
 
 
 def test_inputs_count_against_the_disk_until_they_are_unpacked():
-    spec = JobSpec(("true",), inputs=Bundle("digest", 3 * GIB), checkpoint="files")
+    spec = JobSpec(("true",), inputs=Bundle("digest", 3 * GIB), checkpoint="exit")
     host = Script(disk=10 * GIB, spec=spec)
     host.prepare()
     assert (host.vitals.room.free.disk, host.core.instance_bytes) == (GIB, 9 * GIB)

@@ -34,7 +34,7 @@ async def start(tmp_path):
     jobs = []
 
     async def start(command, work=None, checkpoint=0, may_print=lambda: True, **options):
-        options.setdefault("checkpoint", "files")
+        options.setdefault("checkpoint", "exit")
         spec = JobSpec(("sh", "-c", command) if isinstance(command, str) else tuple(command), **options)
         folder = tmp_path / f"job{len(jobs)}"
         (folder / "work").mkdir(parents=True)

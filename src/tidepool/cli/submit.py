@@ -95,10 +95,10 @@ def _variable(text: str) -> tuple[str, str]:
 @click.option("--architecture", type=architecture_name, metavar="NAME", help=f"Default: {HOST_ARCHITECTURE}.")
 @click.option("--time-limit", type=DURATION, help="Of running, over all its instances.")
 @click.option("--retries", type=int, metavar="N", help="After its own failures. A lost host uses none.")
-@click.option("--checkpoint", metavar="KIND", help="What is saved: snapshot, the default, or files.")
+@click.option("--checkpoint", metavar="KIND", help="What is saved: snapshot, the default, or exit.")
 @click.option("--checkpoint-every", type=DURATION, help="By default the pool chooses.")
-@click.option("--checkpoint-signal", type=signal_name, metavar="SIGNAL", help="Obsolete, and ignored.")
-@click.option("--restart-files", multiple=True, metavar="GLOB", help="Obsolete, and ignored.")
+@click.option("--checkpoint-signal", type=signal_name, hidden=True)  # these two are accepted, and ignored
+@click.option("--restart-files", multiple=True, hidden=True)
 @click.option("--runtime", metavar="NAME", help="process, the default, or vm.")
 @click.option("--container", metavar="IMAGE", help="Its root: a SIF file, archive, folder or docker://NAME.")
 @click.option("--software", type=click.Path(), metavar="DIR", help="A folder to see read-only at /software.")

@@ -14,7 +14,7 @@ from tidepool.model.ids import JobId
 from tidepool.model.job import JobState
 from tidepool.model.limits import MAX_PAGE
 from tidepool.model.routes import CheckpointsQuery, ExportRequest, Nothing, StatusQuery
-from tidepool.model.spec import FILES
+from tidepool.model.spec import EXIT
 from tidepool.model.views import CheckpointView
 
 log = logging.getLogger(__name__)
@@ -41,7 +41,7 @@ def exported(call: Caller, job: JobId, *, to_resume: bool = False) -> list[Check
 def _save_first(call: Caller, job: JobId) -> None:
     if not begin_checked_save(call, job)().unsaved:
         return
-    if call(routes.SPEC, Nothing(), job).checkpoint != FILES:
+    if call(routes.SPEC, Nothing(), job).checkpoint != EXIT:
         raise TidepoolError(
             Code.CONFLICT,
             f"{job} could not be saved, and has work that its last save lacks. See `tidepool status {job}`, "

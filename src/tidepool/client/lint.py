@@ -13,7 +13,7 @@ from tidepool.client.inputs import as_file_name, input_sources, results_named, t
 from tidepool.client.job_file import JobFile
 from tidepool.model.job_paths import WORK
 from tidepool.model.rows import Row, formatted_column, names_in
-from tidepool.model.spec import CONTENTS, FILES
+from tidepool.model.spec import CONTENTS, EXIT
 
 _SHELL = re.compile(r"(?:^|[\s/])(?:ba|da|k|z|c|tc)?sh(?!\S)")
 _WORD = re.compile(r"[^\s\"'`;&|()<>=]+")
@@ -52,7 +52,7 @@ def lint(job: JobFile, rows: Sequence[Row] = ()) -> Iterator[str]:
     for path in files:
         if os.path.normpath(path) in words and os.path.isfile(path) and not input_at(path):
             yield f"The job has {path} as {os.path.basename(path)}, without its folders. Call it that."
-    if (job.checkpoint == FILES or _EXIT_85.search(text)) and (tee := _EMPTYING_TEE.search(text)):
+    if (job.checkpoint == EXIT or _EXIT_85.search(text)) and (tee := _EMPTYING_TEE.search(text)):
         yield f"`{tee[1][:60]}` empties its file at each start of the command. If it is a log, use `tee -a`."
     if file := input_at(program):
         yield from _of_own_program(program, file)

@@ -128,7 +128,7 @@ async def _snapshots(folder: Path) -> Finding:
         await SnapshotRuntime().probe(folder)
     except TidepoolError as error:
         return Finding(
-            "Snapshots", False, f'Only jobs with checkpoint = "files" can run here: {error.message}'
+            "Snapshots", False, f'Only jobs with checkpoint = "exit" can run here: {error.message}'
         )
     return Finding("Snapshots", True, "A test job was saved and restored.")
 

@@ -10,7 +10,7 @@ from tidepool.model.hardware import Hardware
 from tidepool.model.ids import Address, CampusName, GroupName, HostName, JobId, LabName, UserName
 from tidepool.model.job import FINAL_STATES, Cause, Gap, JobState, Output, SaveCost
 from tidepool.model.network import NetworkReport
-from tidepool.model.spec import FILES, Bundle, Excerpt, InputSource, JobSpec, Resources
+from tidepool.model.spec import EXIT, Bundle, Excerpt, InputSource, JobSpec, Resources
 
 # A hash of a request that leaves out its files' times. With the same key and contents, it is a repeat.
 Contents: TypeAlias = Annotated[str, Meta(max_length=64)]
@@ -137,7 +137,7 @@ class JobView(Struct, frozen=True):
     draft_age_seconds: float | None = None  # of newer work on one peer, which a restore would save first
     gaps: tuple[Gap, ...] = ()  # output that may have been lost with the brokers' disks
     may_lack_end: bool = False  # the ledger has lost writes, and does not know how far its output had got
-    checkpoint: str = FILES  # what a checkpoint of it holds
+    checkpoint: str = EXIT  # what a checkpoint of it holds
     # As of its last save or end, and counted as its limits are. A VM has no peaks.
     peak_memory: int | None = None
     peak_disk: int | None = None

@@ -16,7 +16,7 @@ from tidepool.model.ids import Address, GroupName, JobId, UserName
 from tidepool.model.job import JobRecord, JobState
 from tidepool.model.problem import Problem
 from tidepool.model.reasons import Reason
-from tidepool.model.spec import RESUME, RESUME_END, Bundle, InputSource, JobSpec, Origin
+from tidepool.model.spec import FILES, RESUME, RESUME_END, SNAPSHOT, Bundle, InputSource, JobSpec, Origin
 from tidepool.model.views import ReleaseRequest
 
 T = TypeVar("T")
@@ -285,6 +285,8 @@ class Submission(Struct, frozen=True, omit_defaults=True, gc=False):
         spec = self.spec
         if spec.priority or spec.max_running or spec.notify:  # which an earlier release could not read
             spec = replace(spec, priority=0, max_running=None, notify=())
+        if spec.checkpoint == FILES:  # or a host of 0.5 would save its files, and refuse its snapshots
+            spec = replace(spec, checkpoint=SNAPSHOT)
         if task in self.origins:
             spec = replace(spec, resume=self.origins[task])
         elif spec.excerpts:

@@ -19,7 +19,7 @@ from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import JobId
 from tidepool.model.job import Cause, Outcome
 from tidepool.model.job_paths import SOFTWARE
-from tidepool.model.spec import FILES, JobSpec
+from tidepool.model.spec import EXIT, JobSpec
 
 OLDEST_LINUX = (5, 5)  # for seccomp to let a held call go on
 ARCHITECTURES = ("x86_64", "aarch64")  # whose system calls the sandbox knows by number
@@ -47,7 +47,7 @@ class ProcessRuntime:
 
     async def probe(self, folder: Path) -> None:
         _check_machine(folder)
-        outcome = await self.try_job(JobSpec(("true",), checkpoint=FILES), folder)
+        outcome = await self.try_job(JobSpec(("true",), checkpoint=EXIT), folder)
         if outcome.cause is Cause.LOST:
             raise _unfit(f"{outcome.detail}. Free some, and try again.")
         if outcome != Outcome(Cause.EXITED, 0):

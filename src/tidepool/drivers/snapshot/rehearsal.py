@@ -39,7 +39,7 @@ async def rehearse(launch: Launch, manifest: Manifest, essentials: Mapping[str, 
         outcome = await _try(launch, manifest, essentials, False)
     why = (outcome.detail or outcome.cause).rstrip(".")
     if outcome.cause is Cause.CANNOT_RESTORE:
-        raise Declined(f'A trial restore of it failed: {why}. If that lasts, try checkpoint = "files".')
+        raise Declined(f'A trial restore of it failed: {why}. If that lasts, try checkpoint = "exit".')
     if outcome != REHEARSED:
         raise Disturbed(f"A trial restore was cut short: {why}.")
 

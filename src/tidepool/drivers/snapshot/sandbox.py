@@ -141,7 +141,7 @@ class SnapshotSandbox(Life[SnapshotRun]):
             raise Declined(text, output)
         if kind == "failed":
             raise Declined(
-                f'The engine could not save it: {text}. If that lasts, try checkpoint = "files".', output
+                f'The engine could not save it: {text}. If that lasts, try checkpoint = "exit".', output
             )
         carried = self._host_files.extracts | self._memory.extracts
         reads, essentials, self._essentials = text and f"{text} {machine.pid_era()}", self._essentials, {}

@@ -19,7 +19,7 @@ from tidepool.model.flavours import QEMU_MEMORY_BYTES, Flavour
 from tidepool.model.job import Cause, Outcome
 from tidepool.model.job_paths import DATA, OWN_SOFTWARE
 from tidepool.model.limits import MIN_VM_MEMORY_BYTES
-from tidepool.model.spec import FILES, SOFTWARE_DRIVE, JobSpec, Resources
+from tidepool.model.spec import EXIT, SOFTWARE_DRIVE, JobSpec, Resources
 
 MIB = 1 << 20
 # A drive cannot grow, so it leaves room for a release with more disk. Its files may take eight tenths.
@@ -118,7 +118,7 @@ def monitors_launch(launch: Launch, salvage: bool = False, command: list[str] | 
     return dataclasses.replace(
         launch,
         spec=JobSpec(
-            (bubblewrap.PYTHON, "-S", *monitor), env={"PATH": bubblewrap.SYSTEM_PATH}, checkpoint=FILES
+            (bubblewrap.PYTHON, "-S", *monitor), env={"PATH": bubblewrap.SYSTEM_PATH}, checkpoint=EXIT
         ),
         # The monitor holds the guest to the job's limits. The parcel and the memory come on top of them.
         limits=Resources(memory + QEMU_MEMORY_BYTES, 2 * limits.disk + memory, limits.cores),

@@ -68,7 +68,7 @@ def no_safe_point(run: Run) -> Verdict:
         )
     span = "before it ended" if run.outcome else f"in {format_duration(run.seconds)}"
     advice = "Call tidepool.guest.safe_point(), read the file $TIDEPOOL_SAFE_POINT, or exit with code 85."
-    advice += ' Or leave out checkpoint = "files", and it is saved unchanged.'
+    advice += ' Or leave out checkpoint = "exit", and it is saved unchanged.'
     hidden = "A pipeline hides that code, unless bash has `set -o pipefail`."
     return Verdict(
         Answer.BROKEN if run.outcome else Answer.UNKNOWN,

@@ -76,7 +76,7 @@ def _why_unsuited(demand: Demand, offers: Collection[Offer]) -> str:
     for feature in demand.features:
         if not any(offer.has((feature,)) for offer in offers):
             if feature == SNAPSHOTS:
-                return 'no host can take snapshots. Run `tidepool doctor` on one, or set checkpoint = "files"'
+                return 'no host can take snapshots. Run `tidepool doctor` on one, or set checkpoint = "exit"'
             return f"no host, with its site controller, is of a release that knows `{feature}`"
     for label in demand.labels:
         if not any(label in offer.labels for offer in offers):

@@ -16,7 +16,7 @@ from tidepool.broker.core.settings import Clock
 from tidepool.model.ids import HostName, task_of
 from tidepool.model.job import CUT_SHORT, FINAL_STATES, JobRecord, JobState, ResourceUse
 from tidepool.model.reasons import Reason
-from tidepool.model.spec import FILES, JobSpec, Resources
+from tidepool.model.spec import EXIT, JobSpec, Resources
 from tidepool.model.units import format_duration
 from tidepool.model.views import HolderView, InstanceView, JobView
 
@@ -143,7 +143,7 @@ class Viewer:
     def _with_runner(self, view: JobView, record: JobRecord, runner: InstanceView, spec: JobSpec) -> JobView:
         offer = self._directory.lines[runner.host].offer
         if is_on_old_host := bool(spec.snapshots and offer and offer.predates_snapshots):
-            view = replace(view, checkpoint=FILES)
+            view = replace(view, checkpoint=EXIT)
         if record.lost_at is None:
             view = replace(view, host=runner.host, lab=runner.lab)
         if spec.resume_end or (record.saved and record.saved.end):

@@ -12,11 +12,11 @@ class Decline(Exception):
 
 
 def lasting(cause: str) -> Decline:
-    return Decline(f'{cause}, which a snapshot cannot keep. Avoid that, or use checkpoint = "files" or a VM.')
+    return Decline(f'{cause}, which a snapshot cannot keep. Avoid that, or use checkpoint = "exit" or a VM.')
 
 
 def passing(cause: str) -> Decline:
-    return Decline(f'{cause}. That usually passes. If it does not, use checkpoint = "files" or a VM.')
+    return Decline(f'{cause}. That usually passes. If it does not, use checkpoint = "exit" or a VM.')
 
 
 class Part:
