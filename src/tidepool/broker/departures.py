@@ -67,7 +67,7 @@ class Departures:
         if lagging := await self._vault(Vault.hand_over_everywhere, leaver.name):
             raise _not_yet(f"the vault of {lagging[0]} is not known to have all of {leaver.name}'s files")
         if self.view is None:
-            if not has_etcd():
+            if not await asyncio.to_thread(has_etcd):
                 raise TidepoolError(Code.UNFIT_MACHINE, NEEDS_ETCD)
             self._peers.plan_move()
             if obstacle := self._ports.obstacle():

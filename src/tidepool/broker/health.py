@@ -11,6 +11,7 @@ from tidepool.broker.api.requests import age_of
 from tidepool.broker.leadership import Leadership
 from tidepool.broker.ledger_service import LedgerService
 from tidepool.broker.recovery import Notes
+from tidepool.broker.replication.process import NEEDS_ETCD
 from tidepool.broker.room import is_lack_of_room
 from tidepool.broker.tasks import POLL_SECONDS
 from tidepool.broker.vault.process import VaultProcess
@@ -133,6 +134,8 @@ class Health:
     def _why_the_move_waits(self) -> str:
         if not (self._ledger.is_in_sqlite and self._leadership.leading and self._peers.roster.is_for_etcd):
             return ""
+        if self._ledger.lacks_etcd:
+            return f"until it has etcd. {NEEDS_ETCD.rstrip('.')}"
         heard = {self._folder.address, *self._peers.reports}
         if absent := sorted(name for name, address in self._peers.brokers().items() if address not in heard):
             return f"until {' and '.join(absent)} can be reached"

@@ -43,6 +43,7 @@ from tidepool.net.tls import Credentials, client_context
 from tidepool.node.folder import Folder
 
 RETRY_SECONDS = 0.5
+ETCD_POLL_SECONDS = 2.0
 
 log = logging.getLogger(__name__)
 
@@ -78,6 +79,7 @@ class LedgerService:
         )
         self.echo = Echo()
         self.is_in_sqlite = True  # this broker leads from SQLite, if at all
+        self.lacks_etcd = False  # so the ledger cannot move there
         self.why_not_leading = ""  # until some broker does
 
     def voters(self) -> dict[str, Address]:
@@ -141,9 +143,12 @@ class LedgerService:
 
     async def _time_to_replicate(self) -> None:
         await until(lambda: self._peers.roster.is_for_etcd)
-        if not has_etcd():
-            log.error("%s Until then, this broker alone keeps the ledger.", NEEDS_ETCD)
-            await until(has_etcd)
+        while not await asyncio.to_thread(has_etcd):
+            if not self.lacks_etcd:
+                log.error("%s Until then, this broker alone keeps the ledger.", NEEDS_ETCD)
+            self.lacks_etcd = True
+            await asyncio.sleep(ETCD_POLL_SECONDS)
+        self.lacks_etcd = False
         while not (self._others_are_up() and self._peers.roster.replicated):
             is_ready = self._others_are_up() and not self.ports.obstacle()
             if is_ready and self._peers.roster.is_for_etcd and self._leads_a_trusted_ledger():

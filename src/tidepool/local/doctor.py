@@ -14,7 +14,7 @@ import msgspec
 from cryptography import x509
 from cryptography.exceptions import InvalidSignature
 
-from tidepool.broker.replication.process import NEEDS_ETCD, etcd_version
+from tidepool.broker.replication.process import NEEDS_ETCD, OLDEST_ETCD, etcd_version
 from tidepool.drivers.exit.runtime import ProcessRuntime
 from tidepool.drivers.sandbox import cgroups
 from tidepool.drivers.sandbox.folders import walk
@@ -38,7 +38,6 @@ from tidepool.node.folder import Folder
 from tidepool.node.known_brokers import KnownBrokers
 from tidepool.node.servers import ask_for_neighbours, ask_for_servers
 
-OLDEST_ETCD = (3, 4, 23)
 LEAST_FREE_BYTES = GIB
 EXPIRY_WARNING = timedelta(days=30)
 ANSWER_SECONDS = 5.0

@@ -4,7 +4,6 @@ import asyncio
 import logging
 import os
 import re
-import shutil
 import socket
 import subprocess
 from collections.abc import AsyncIterator, Mapping
@@ -22,6 +21,7 @@ from tidepool.net.identity import Identity, Role
 from tidepool.net.tls import Credentials
 from tidepool.node.authority import Authority, new_authority, new_key, public_key_of
 
+OLDEST_ETCD = (3, 4, 23)
 NEEDS_ETCD = "A pool of several brokers needs etcd 3.4.23 or newer on each: `sudo apt install etcd-server`."
 # Given as variables, because etcd ignores one that its version does not know, where a flag would stop it.
 SETTINGS = {
@@ -75,7 +75,8 @@ def broker_at(url: str) -> Address:
 
 
 def has_etcd() -> bool:
-    return shutil.which("etcd") is not None
+    """Whether it runs here, and is new enough. This starts a process, and blocks."""
+    return etcd_version() >= OLDEST_ETCD
 
 
 def etcd_version() -> tuple[int, ...]:
