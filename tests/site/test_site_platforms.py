@@ -61,6 +61,14 @@ def test_a_job_waits_for_a_like_host_and_says_what_it_needs(unlike):
     assert pool.starts(job)[-1].began_with
 
 
+def test_a_restore_that_waits_for_a_label_names_that_and_not_its_platform():
+    first, *others = labs(PLATFORM, PLATFORM, PLATFORM)
+    pool = Pool((dataclasses.replace(first, labels=("gpu",)), *others))
+    pool.runner(job := pool.saved_job(checkpoint="snapshot", labels=("gpu",))).power_off()
+    pool.run(100)
+    assert pool.status(job).reason == "Waiting for a suitable host: it needs the label gpu."
+
+
 def test_while_it_waits_the_unlike_hosts_take_new_jobs():
     pool = Pool(labs(PLATFORM, OTHER, OTHER))
     pool.runner(job := saved_in(pool, "north-a")).power_off()

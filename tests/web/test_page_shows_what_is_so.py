@@ -3,6 +3,7 @@
 from base64 import b64encode
 
 import pytest
+from msgspec.structs import replace
 from playwright.sync_api import expect
 
 from tests.web.browser import sign_in
@@ -11,6 +12,7 @@ from tests.web.test_page import opened
 from tidepool.broker.core.jobs.transitions import dependency_failed
 from tidepool.model import site_messages as site
 from tidepool.model.job import JobState
+from tidepool.model.spec import Bundle, Origin
 from tidepool.model.views import Member, Role, UserRequest
 
 OVERFLOWS = "[...document.querySelectorAll('.scroll')].some(box => box.scrollWidth > box.clientWidth + 1)"
@@ -47,6 +49,42 @@ def test_a_stranded_job_that_is_held_and_cancelled_shows_what_it_lost_and_how():
         sign_in(page, f"{address}#/jobs/{job}", token_of(user))
         for text in ("Nothing is committed on", "never saved", "its host was lost", "later: cancelled"):
             expect(page.get_by_text(text)).to_be_visible()
+
+
+def test_the_timeline_claims_no_save_that_was_only_a_draft():
+    pool = Seeded()
+    job = list(pool.runners)[-1]
+    draft = pool.proposal(job).checkpoint
+    assert not pool.change(job, site.Skip(draft))
+    last = draft.number + 1
+    assert not pool.save(job, pool.record(job).holders, written=0, checkpoint=replace(draft, number=last))
+    with serving(pool) as (address, _), opened() as page:
+        sign_in(page, f"{address}#/jobs/{job}", token_of(pool.record(job).user))
+        expect(page.locator(".timeline")).to_contain_text(f"It last saved checkpoint {last}. On this host")
+
+
+def test_a_stopped_jobs_checkpoint_is_shown_where_it_is():
+    pool = Seeded()
+    record = pool.record(job := list(pool.runners)[-1])
+    pool.core.control.cancel(record.user, job)
+    with serving(pool) as (address, lock), opened() as page:
+        sign_in(page, f"{address}#/jobs/{job}", token_of(record.user))
+        expect(page.locator(".figures")).to_contain_text("Copieson hosts")
+        with lock:
+            files = Bundle("c" * 64, 1000)
+            number = pool.core.storage.open_inputs(record.user, files)
+            pool.core.storage.finish_inputs(record.user, files.digest, number)
+            assert not pool.change(job, site.Exported(Origin(files, record.checkpoint.number)))
+        expect(page.locator(".figures")).to_contain_text("Copiesin the vault")
+
+
+def test_a_frozen_broker_is_not_called_live():
+    with serving(Seeded()) as (address, lock), opened() as page:
+        sign_in(page, address, token_of("admin"))
+        expect(page.locator("#pulse")).to_have_text("Live")
+        with lock:
+            expect(page.locator("#pulse")).to_have_text("Waiting")
+        expect(page.locator("#pulse")).to_have_text("Live")
 
 
 @pytest.mark.parametrize(("width", "place"), [(1280, ""), (360, ""), (360, "usage")])

@@ -5,7 +5,7 @@ from math import inf
 from typing import TypeAlias
 
 from tidepool.model.campuses import allows
-from tidepool.model.fleet import HostState, describe_platform
+from tidepool.model.fleet import HostState, Offer, describe_platform
 from tidepool.model.host_messages import InstanceReport
 from tidepool.model.job import Checkpoint
 from tidepool.model.reasons import Reason
@@ -96,12 +96,12 @@ def why_no_slot(job: Job, state: CampusState) -> Why:
                 lack = "a host with the disk for its files and their copy, or a third lab to hold that copy"
                 continue
             if not host.drained:
-                why = f"Waiting for a free slot{_bound_to(job)}."
+                why = f"Waiting for a free slot{_bound_to(job, state)}."
                 why += f" On {fleet.campus} it goes before any new job."
                 if any(allows(job.spec.campuses, each) for each in fleet.other_campuses):
                     why += " It moves to another campus only if its copy would get there sooner."
                 return Reason.RESTORE_WAITS_FOR_SLOT, why + _copies_in_the_way(job, state)
-            lack = f"a suitable host that is not drained{_bound_to(job)}"
+            lack = f"a suitable host that is not drained{_bound_to(job, state)}"
     return Reason.RESTORE_WAITS_FOR_HOST, f"Waiting for {lack}."
 
 
@@ -113,7 +113,8 @@ def making_room(state: CampusState) -> Why:
 
 
 def being_restored(job: Job, host: Host) -> Why:
-    origin = f"checkpoint {job.record.saved.checkpoint.number}" if job.record.saved else "its inputs"
+    first = "the checkpoint that it resumes" if job.spec.resume else "its inputs"
+    origin = f"checkpoint {job.record.saved.checkpoint.number}" if job.record.saved else first
     return Reason.BEING_RESTORED, f"Being restored on {host.name} from {origin}."
 
 
@@ -156,19 +157,36 @@ def fate_of(runner: Host) -> str:
 
 def _suitable_host(job: Job, state: CampusState) -> str:
     """For a job that no host in touch could run."""
+    lacks = {offer.lacks(job.platform) for offer in _offers_in_touch(job, state)}
+    others = (
+        "" if "" in lacks or not lacks else f", and the hosts in touch lack {' or '.join(sorted(lacks)[:3])}"
+    )
+    return f"a suitable host{_on(job)}{_bound_to(job, state)}{others}"
+
+
+def _offers_in_touch(job: Job, state: CampusState) -> set[Offer]:
     hosts = filter(job.may_use, state.fleet.hosts.values())
-    offers = (host.offer for host in hosts if host.in_touch and host.offer)
-    lacks = {offer.lacks(job.platform) for offer in offers} - {""}
-    others = f", and the hosts in touch lack {' or '.join(sorted(lacks)[:3])}" if lacks else ""
-    return f"a suitable host{_on(job)}{_bound_to(job)}{others}"
+    return {host.offer for host in hosts if host.in_touch and host.offer}
 
 
 def _on(job: Job) -> str:
     return f" on {' or '.join(job.spec.campuses)}" if job.spec.campuses else ""
 
 
-def _bound_to(job: Job) -> str:
-    return f": its snapshot needs {describe_platform(job.platform)}" if job.platform else ""
+def _bound_to(job: Job, state: CampusState) -> str:
+    """Those of the job's needs that rule out some host in touch."""
+    offers, needs = _offers_in_touch(job, state), job.record.needs
+    wanted = [f"the label {label}" for label in job.spec.labels if any(label not in o.labels for o in offers)]
+    if any(needs.memory > offer.total.memory for offer in offers):
+        wanted.append(f"{format_size(needs.memory)} of memory")
+    if any(needs.disk > offer.total.disk for offer in offers):
+        wanted.append(f"{format_size(needs.disk)} of disk")
+    if any(needs.cores > offer.total.cores for offer in offers):
+        wanted.append(counted(needs.cores, "core"))
+    clauses = [f"it needs {' and '.join(wanted)}"] if wanted else []
+    if job.platform and any(offer.lacks(job.platform) for offer in offers):
+        clauses.append(f"its snapshot needs {describe_platform(job.platform)}")
+    return f": {', and '.join(clauses)}" if clauses else ""
 
 
 def _copies_in_the_way(job: Job, state: CampusState) -> str:

@@ -10,6 +10,7 @@ import { poolView } from "./pool.js";
 import { usageView } from "./usage.js";
 
 const REFRESH_MS = 2000;
+const LATE_MS = 1000;
 const MAX_CLIENT_FILE_BYTES = 64 * 1024;
 const PASSING = ["unavailable", "overloaded"];
 
@@ -76,6 +77,8 @@ async function follow({ view, tab, subject, query }, signal) {
 }
 
 async function refresh(view, visit, signal) {
+  // A frozen broker refuses nothing, so a request to it fails only at its deadline.
+  const late = setTimeout(() => element("pulse").textContent === "Live" && !signal.aborted && report("Waiting"), LATE_MS);
   try {
     const content = await view(visit);
     if (signal.aborted || paused) return;
@@ -84,6 +87,8 @@ async function refresh(view, visit, signal) {
     report("Live");
   } catch (error) {
     if (!signal.aborted) explain(error);
+  } finally {
+    clearTimeout(late);
   }
 }
 

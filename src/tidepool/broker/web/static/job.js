@@ -8,6 +8,7 @@ import { address, badge, card, empty, figure, heading, link, quiet, stateBadge, 
 import { timelineCard } from "./timeline.js";
 
 const SHOWN_PARENTS = 20;
+const STOPPED = ["failed", "cancelled"];
 
 export async function jobView(visit) {
   const { get, subject, query, memory } = visit;
@@ -26,14 +27,15 @@ export async function jobView(visit) {
     const reason = job.reason_code && html("p", "detail", usersText(job.reason));
     return [top, reason, stateTabs(path, job.counts, query), await jobList(get, `${path}/tasks`, path, query)];
   }
-  const [history, output] = await Promise.all([
+  const [kept, history, output] = await Promise.all([
+    STOPPED.includes(job.state) && get(`${path}/checkpoints`).then(({ checkpoints }) => checkpoints[0]),
     get(`${path}/history`),
     outputCard(visit, path, job).catch(async (error) => {
       await get(path); // if the broker has just gone, this throws, and the page keeps what it shows
       return card("Output", null, empty(error.message));
     }),
   ]);
-  return [top, html("div", "stack", facts(job, history), timelineCard(job, history), output)];
+  return [top, html("div", "stack", facts(job, history, kept), timelineCard(job, history), output)];
 }
 
 function parents({ after = [], job_data: data = [], excerpts = [] }, user) {
@@ -69,14 +71,19 @@ function lost({ state, losses: { saving, redone, waiting } }, { instances }) {
   return figure("Lost so far", seconds(saving + redone + waiting + dropped), causes(parts));
 }
 
-function copies({ holders, ended_at: ended }) {
+// `kept` is given for a job that has stopped, whose checkpoint goes from its holders to the vault.
+function copies({ state, holders, source, saved_checkpoint: saved }, kept) {
+  if (kept?.files) return figure("Copies", "in the vault", kept.kept_until && `until ${moment(kept.kept_until)}`);
+  if (kept) return figure("Copies", kept.pending ? "on hosts" : "none", usersText(kept.reason || "on the way to the vault"));
+  if (state === "succeeded") return null;
+  if (source && !saved) return figure("Copies", "in the vault");
   const inReach = holders.filter((each) => each.in_touch);
-  const isOneLab = !ended && inReach.length > 1 && new Set(inReach.map(({ lab }) => lab)).size === 1;
+  const isOneLab = inReach.length > 1 && new Set(inReach.map(({ lab }) => lab)).size === 1;
   return figure("Copies", [inReach.length, isOneLab && [" ", badge("one lab", "warn")]], holders.map(holderName).join(", "));
 }
 
-function facts(job, history) {
-  const { needs, saved_checkpoint: saved, exit_code: code } = job;
+function facts(job, history, kept) {
+  const { needs, source, saved_checkpoint: saved, exit_code: code } = job;
   const asOf = job.ended_at ? "" : ", as last saved";
   const remarks = [...new Set([job.reason, job.warning])].filter(Boolean);
   return html(
@@ -86,8 +93,8 @@ function facts(job, history) {
       "dl",
       "figures small",
       figure("Host", job.host ?? "none", job.host && `${job.lab}, ${job.campus}`),
-      figure("Checkpoint", saved || "none", [saved > 0 && `${moment(job.saved_at)}; `, `kind: ${job.checkpoint}`]),
-      copies(job),
+      figure("Checkpoint", saved || (source ? `${source.checkpoint} of job ${source.job}` : "none"), [saved > 0 && `${moment(job.saved_at)}; `, `kind: ${job.checkpoint}`]),
+      copies(job, kept),
       code === null ? figure("Unsaved work", duration(job.at_risk_seconds)) : figure("Exit code", code),
       job.save_cost && saveCost(job.save_cost),
       job.losses && lost(job, history),

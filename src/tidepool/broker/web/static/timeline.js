@@ -10,12 +10,12 @@ export function timelineCard(job, { submitted_at: start, instances }) {
   const end = Math.max(job.ended_at ?? serverTime(), job.saved_at ?? 0, instances.at(-1).started_at);
   const along = (time) => `${((100 * Math.max(0, time - start)) / (end - start || 1)).toFixed(2)}%`;
   const rows = instances.map((instance) => {
-    const saves = savesOf(instance, job);
+    const last = lastSaveOf(instance, job);
     return html(
       "li",
       {},
       html("div", {}, html("b", {}, instance.host), html("br", {}), quiet(`epoch ${instance.epoch}, ${instance.lab}`)),
-      html("div", {}, bar(instance, saves, job, along, end), story(instance, saves, end)),
+      html("div", {}, bar(instance, last, job, along, end), story(instance, last, job, end)),
     );
   });
   return card(
@@ -27,13 +27,13 @@ export function timelineCard(job, { submitted_at: start, instances }) {
   );
 }
 
-// The numbers of the first and last checkpoints that it saved, or null.
-function savesOf({ on_trial: onTrial, resumed_from: origin, ended_at: ended, saved_checkpoint: atEnd }, job) {
+// The number of the last checkpoint that an instance saved, or null. Lower ones may have been only drafts.
+function lastSaveOf({ on_trial: onTrial, resumed_from: origin, ended_at: ended, saved_checkpoint: atEnd }, job) {
   const last = ended === null ? job.saved_checkpoint : atEnd;
-  return onTrial || last <= origin ? null : { first: origin + 1, last };
+  return onTrial || last <= origin ? null : last;
 }
 
-function bar(instance, saves, job, along, end) {
+function bar(instance, last, job, along, end) {
   const until = instance.stopped_at ?? instance.ended_at ?? instance.lost_at ?? end;
   const [from, to] = [along(instance.started_at), along(until)];
   const pin = (x, d) => svg("svg", { x, y: 9 }, svg("path", { d }));
@@ -43,21 +43,21 @@ function bar(instance, saves, job, along, end) {
     { class: "span", "aria-hidden": "true" },
     svg("line", { class: "rail", x1: 0, x2: "100%", y1: 9, y2: 9 }),
     svg("line", { class: kind, x1: from, x2: to, y1: 9, y2: 9 }),
-    instance.resumed_from > 0 && pin(from, "M-3-8l13 8l-13 8z"),
-    saves?.last === job.saved_checkpoint && pin(along(job.saved_at), "M0-8l8 8l-8 8l-8-8z"),
+    Boolean(instance.resumed_from || job.source) && pin(from, "M-3-8l13 8l-13 8z"),
+    last === job.saved_checkpoint && pin(along(job.saved_at), "M0-8l8 8l-8 8l-8-8z"),
   );
 }
 
-function story(instance, saves, end) {
+function story(instance, last, { source }, end) {
   const { resumed_from: origin, started_at: started, ended_at: ended, lost_at: lost } = instance;
   const ran = instance.ran_seconds ?? Math.max(0, (instance.stopped_at ?? ended) - started);
-  const beginning = origin ? `Restored from checkpoint ${origin}` : "Started";
-  const numbers = saves && (saves.first < saves.last ? `s ${saves.first}–${saves.last}` : ` ${saves.last}`);
+  const first = source ? `Restored from checkpoint ${source.checkpoint} of job ${source.job}` : "Started";
+  const beginning = origin ? `Restored from checkpoint ${origin}` : first;
   return html(
     "p",
     {},
     `${beginning}${instance.on_trial ? " on trial" : ""}, ${moment(started)}. `,
-    saves && `Saved checkpoint${numbers}. `,
+    last && `It last saved checkpoint ${last}. `,
     ended === null
       ? lost
         ? `Its host was lost after ${duration(Math.max(0, lost - started))}.`
