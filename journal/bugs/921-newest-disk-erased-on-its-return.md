@@ -1,6 +1,6 @@
 # 921: putting the newest disk back erased its ledger
 
-State: fixed, except for a broker of 0.5.0 that was off during a merge.
+State: fixed.
 
 **Found by** independent testing of the fix of 313. After `recover --without`, the pool halted and asked for the newest ledger. Its broker was started, joined the halted generation and deleted its own ledger unread.
 
@@ -61,10 +61,11 @@ Reading showed that the returning broker also trimmed those files, if the job ha
 A twin has its checkpoint only if that had reached the vault. It costs its output's share of the quota, and a merge compares every job that both ledgers know.
 The tests are in `tests/broker_core/test_core_two_histories.py`, `tests/server/test_merged_ledgers.py` and `tests/vault/test_vault_ledger_files.py`.
 
-Independent testing showed a leader of 0.5.0 deleting a twin's files in the middle of an upgrade. A merge now waits while such a broker answers (`test_no_ledger_is_merged_while_a_broker_of_0_5_answers`). One that is off must be upgraded before it starts.
+Independent testing showed a leader of 0.5.0 deleting a twin's files in the middle of an upgrade. A merge now waits while such a broker answers (`test_no_ledger_is_merged_while_a_broker_of_0_5_answers`).
+One that is off is covered by a row of the ledger, `joins`, which is written once every broker has answered as upgraded, and deleted when one answers as older. A merge waits for that row.
+A trial made each merge wait until every broker answered. That was safe, but a pool with one broker off would never have got its jobs back, years after its last upgrade.
 
 ## Attempt
 
 Built, landed and undone: a twin's write gave the ledger a format that 0.5.0 refuses. Real brokers of 0.5.0 refused it, and the twin's output outlasted them.
 But 0.5.0 reads that only once it has won a term, and then exits with its member. In independent testing, stopping one broker of three thus took the pool down.
-The expected failure is `test_a_broker_of_0_5_cannot_lead_a_ledger_with_a_twin`. It shows that such a broker would accept the ledger, and does not run one.

@@ -129,10 +129,13 @@ class Leadership:
             del commit_loop.tails[question]
 
     def would_merge(self, name: str) -> bool:
+        """Not until every broker has been seen upgraded: one of 0.5.0 would delete a twin's files."""
         if not self._commit_loop or self.halted or self.doubt or name in self._unfit_to_merge:
             return False
         with suppress(TidepoolError):
-            return self._commit_loop.apply(lambda core: name not in core.merged)
+            return self._commit_loop.apply(
+                lambda core: name not in core.merged and core.unheard.are_joins_logged
+            )
         return False
 
     async def merge(self, name: str, records: list[Record]) -> None:

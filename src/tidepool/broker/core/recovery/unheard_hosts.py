@@ -29,16 +29,16 @@ class UnheardHosts:
         self._members = members
         self._control = control
         self._names = set(snapshot.raw(Table.UNHEARD))
-        self._are_joins_logged = bool(snapshot.raw(Table.JOINS))
+        self.are_joins_logged = bool(snapshot.raw(Table.JOINS))  # so every broker is of 0.5.1 or later
         if snapshot.is_empty:
             self.note_logging(by_all=True)
 
     def note_logging(self, *, by_all: bool) -> None:
         """Whether every broker logs joins. A ledger that may have lost some keeps what was true of it."""
         outbox = self._outbox
-        if by_all == self._are_joins_logged or outbox.halt or outbox.doubt.explain():
+        if by_all == self.are_joins_logged or outbox.halt or outbox.doubt.explain():
             return
-        self._are_joins_logged = by_all
+        self.are_joins_logged = by_all
         if by_all:
             outbox.put(Table.JOINS.key(ONLY), True)
         else:
@@ -46,7 +46,7 @@ class UnheardHosts:
 
     def hold_jobs(self) -> None:
         """Every job, as even one that was queued may have run on any campus since."""
-        if not self._are_joins_logged:  # so no roll of hosts is known to be whole
+        if not self.are_joins_logged:  # so no roll of hosts is known to be whole
             self._control.sweep_all(Sweep(JobState.HELD, reason=MAY_HAVE_JOINED))
             return
         for host in self._members.of_role(Role.HOST):
