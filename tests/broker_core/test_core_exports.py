@@ -1,12 +1,12 @@
 """Checkpoints that are kept in the vault, and the jobs that resume them."""
 
-from types import SimpleNamespace
-
 import pytest
 from msgspec.structs import replace
 
 from tests.broker_core.harness import OFFER, Pool, refused
 from tidepool.broker.backup.restore import _recovered
+from tidepool.broker.core.jobs.family import Family
+from tidepool.broker.core.schema import Submission
 from tidepool.broker.vault.questions import OpenCheckpoint
 from tidepool.model import site_messages as site
 from tidepool.model.errors import Code
@@ -242,7 +242,7 @@ def test_an_array_that_saved_nothing_keeps_the_limits_that_it_was_released_with(
 
 
 def test_a_release_gives_a_vm_no_more_memory(pool):
-    family = SimpleNamespace(submission=SimpleNamespace(spec=JobSpec(("true",), runtime=VM, memory=1 << 29)))
+    family = Family.of(1, Submission("ada", JobSpec(("true",), runtime=VM, memory=1 << 29), 0.0))
     check, request = pool.core.control._check_limits, ReleaseRequest(memory=1 << 30)
     assert "keeps its memory" in refused(Code.INVALID, check, family, None, request)
 

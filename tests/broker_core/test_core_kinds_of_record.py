@@ -46,6 +46,7 @@ WITHDRAWALS = {
 }
 SUBMISSIONS = {
     "user spec at only limits sweep lender contents sources rerun_of": (KEPT, WITH_ITS_JOB),
+    "edits editing": (KEPT, WITH_ITS_JOB),
     "removed_mend removed_inputs": (KEPT, WITH_ITS_JOB),
     "origins resumes_nothing": (KEPT, "held if its checkpoints are gone"),
     "key": (KEPT, "dropped if it is taken, and the job is held"),
@@ -57,6 +58,7 @@ SUBMISSIONS = {
 JOBS = {
     "id user needs time_limit failures exit_code results use footprint": (KEPT, WITH_ITS_JOB),
     "faults faults_until failed_starts failed_restores signal_after export": (KEPT, WITH_ITS_JOB),
+    "priority": (KEPT, WITH_ITS_JOB),
     "version epoch last_epoch": ("later ones are of the new era", "raised to the pool's floors"),
     "state reason reason_code campus ran_seconds": ("it waits for a host, or is held", "likewise"),
     "runner trial lost_at draft drafted_at draft_proposal save_request": ("closed", "likewise"),
@@ -91,14 +93,14 @@ UPGRADE = {
     "submissions": {
         "user spec at only limits sweep lender contents sources rerun_of removed_mend key": AS_STORED,
         "removed_inputs origins resumes_nothing rest rest_hold held_for may_lack_ends reruns": AS_STORED,
-        "is_waiting gathered since_epoch left_out": AS_STORED,
+        "is_waiting gathered since_epoch left_out edits editing": AS_STORED,
     },
     "jobs": {
         "id user needs time_limit failures exit_code results use footprint faults faults_until": AS_STORED,
         "failed_starts failed_restores signal_after export version epoch last_epoch state reason": AS_STORED,
         "reason_code campus ran_seconds runner trial lost_at draft drafted_at draft_proposal": AS_STORED,
         "save_request saved holders former_holders output gaps listed_in has_lost_end": AS_STORED,
-        "lost_reads_epoch salvaged_end twin_of ended_epoch outlived_epoch": AS_STORED,
+        "lost_reads_epoch salvaged_end twin_of ended_epoch outlived_epoch priority": AS_STORED,
     },
 }
 SALVAGE = {
@@ -119,7 +121,7 @@ SALVAGE = {
         "failed_restores signal_after export version epoch last_epoch reason reason_code": NOT_READ,
         "ran_seconds runner trial lost_at draft drafted_at draft_proposal save_request": NOT_READ,
         "former_holders gaps listed_in has_lost_end lost_reads_epoch salvaged_end": NOT_READ,
-        "twin_of ended_epoch outlived_epoch": NOT_READ,
+        "twin_of ended_epoch outlived_epoch priority": NOT_READ,
         "saved holders campus needs time_limit": "a later save is taken back",
         "state output": "a job that has ended is held, with all its output",
     },

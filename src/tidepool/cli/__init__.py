@@ -29,7 +29,7 @@ SECTIONS: dict[str, dict[str, tuple[str, ...]]] = {
         "inspect": ("status", "history"),
         "follow": ("logs", "wait"),
         "fetch": ("fetch",),
-        "control": ("cancel", "save", "hold", "release", "rerun", "remove"),
+        "control": ("edit", "cancel", "save", "hold", "release", "rerun", "remove"),
         "overview": ("hosts", "pool"),
         "web": ("web",),
         "image": ("image",),

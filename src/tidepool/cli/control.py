@@ -7,15 +7,44 @@ from typing import Any
 
 import click
 
-from tidepool.cli.options import DURATION, SIZE, complete_job, connect, json_option, user_option
+from tidepool.cli.options import DURATION, SIZE, Parsed, complete_job, connect, json_option, user_option
 from tidepool.cli.text import note, print_json, show_warnings
 from tidepool.client.saves import count_held
 from tidepool.model.errors import Code, TidepoolError
-from tidepool.model.units import counted
+from tidepool.model.units import counted, parse_duration
 from tidepool.model.views import Saving
 
 _REFUSALS = (Code.NOT_FOUND, Code.CONFLICT, Code.INVALID)
 jobs_argument = click.argument("jobs", nargs=-1, required=True, metavar="JOB...", shell_complete=complete_job)
+
+
+def _or_none(name: str, parse: Callable[[str], float]) -> Parsed:
+    """`none` lifts the limit, which the API writes as 0."""
+    return Parsed(name, lambda text: 0 if text.lower() == "none" else parse(text))
+
+
+def _count(text: str) -> int:
+    if not (text.isascii() and text.isdigit() and len(text) < 19 and int(text)):
+        raise TidepoolError(Code.INVALID, "Write a number of jobs from 1 up, or none.")
+    return int(text)
+
+
+@click.command()
+@jobs_argument
+@click.option("--memory", type=SIZE, help="Another memory limit.")
+@click.option("--disk", type=SIZE, help="Another disk limit.")
+@click.option("--time-limit", type=_or_none("duration", parse_duration), help="Another time limit, or none.")
+@click.option("--priority", type=int, metavar="N", help="Higher goes first among your jobs.")
+@click.option("--max-running", type=_or_none("n", _count), help="The most of an array at once, or none.")
+@user_option
+def edit(jobs: tuple[str, ...], user: str | None, **changes: Any) -> None:
+    """Change the limits or the turn of jobs or arrays that are not over.
+
+    No work is lost: a running job that no longer fits its host is saved and moved. A held one stays held.
+    """
+    if all(value is None for value in changes.values()):
+        raise click.UsageError("Name what to change, as in --memory 4GB.")
+    _apply(partial(connect(user).edit, **changes), jobs, "changed")
 
 
 @click.command()

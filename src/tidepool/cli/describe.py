@@ -42,6 +42,8 @@ def details(view: JobView) -> str:
             ("Jobs" if is_array else "Why", view.reason),
             *([] if is_array else _progress(view)),
             ("Needs", _needs(view)),
+            ("Priority", view.priority or None),
+            ("At once", view.max_running and f"at most {view.max_running:,}"),
             ("Kept on", ", ".join(view.campuses)),
             ("Submitted", _moment(view.submitted_at)),
             ("Started", _moment(view.started_at)),
@@ -127,7 +129,14 @@ def _needs(view: JobView) -> str:
     needs = view.needs
     limit = f", at most {format_duration(view.time_limit)}" if view.time_limit else ""
     cores = "1 core" if needs.cores == 1 else f"{needs.cores} cores"
-    return f"{format_size(needs.memory)} of memory, {format_size(needs.disk)} of disk, {cores}{limit}"
+    memory, disk = _size(needs.memory, "memory", view.max_memory), _size(needs.disk, "disk", view.max_disk)
+    return f"{memory}, {disk}, {cores}{limit}"
+
+
+def _size(size: int, what: str, most: int | None) -> str:
+    return f"{format_size(size)} of {what}" + (
+        f" (up to {format_size(most)})" if most and most > size else ""
+    )
 
 
 def _row(view: JobView) -> tuple[object, ...]:

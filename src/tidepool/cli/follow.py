@@ -78,16 +78,17 @@ def logs(job: str, follow: bool, stderr: bool, live: bool, state: JobState | Non
 @click.command()
 @click.argument("job", shell_complete=complete_job)
 @click.option("--timeout", type=DURATION, help=f"Give up after this long, and exit {EXIT_TIMED_OUT}.")
+@click.option("--fail-if-held", is_flag=True, help=f"Exit {EXIT_FAILED} as soon as any job is held.")
 @json_option
-def wait(job: str, timeout: float | None, as_json: bool) -> None:
+def wait(job: str, timeout: float | None, fail_if_held: bool, as_json: bool) -> None:
     """Wait for a job or an array, and exit 0 only if all of it succeeded.
 
     It outlasts any outage. It says so when a job is held or stranded, and goes on waiting.
     """
     said = ""
     try:
-        for view in connect().watch(job, timeout=timeout, refresh=REFRESH_SECONDS):
-            trouble = _trouble(view)
+        for view in connect().watch(job, timeout=timeout, refresh=REFRESH_SECONDS, until_held=fail_if_held):
+            trouble = "" if fail_if_held and view.has_held_jobs else _trouble(view)
             if trouble and trouble != said:
                 note(trouble)
             said = trouble

@@ -49,6 +49,7 @@ from tidepool.model.routes import (
 from tidepool.model.spec import DATA_ENTRY, HOST_ARCHITECTURE, VM, Bundle, InputSource, JobSpec
 from tidepool.model.views import (
     CheckpointView,
+    EditRequest,
     History,
     JobPage,
     JobView,
@@ -245,11 +246,17 @@ class Client:
         return self._pages(routes.TASKS, array, TasksQuery(state, limit=page, started=started or None))
 
     def watch(
-        self, job: JobId, *, timeout: float | None = None, refresh: float = POLL_SECONDS
+        self,
+        job: JobId,
+        *,
+        timeout: float | None = None,
+        refresh: float = POLL_SECONDS,
+        until_held: bool = False,
     ) -> Iterator[JobView]:
         """The status now, at each change of state and every `refresh` seconds (2 to 30), until it is over.
 
-        Outlasts any outage, but raises `TimeoutError` after `timeout` seconds.
+        Outlasts any outage, but raises `TimeoutError` after `timeout` seconds. With `until_held` it also ends
+        as soon as any of its jobs is held.
         """
         deadline = time.monotonic() + (FOREVER if timeout is None else timeout)
         query, linger = StatusQuery(), 0
@@ -263,12 +270,12 @@ class Client:
                     raise TimeoutError(error.message) from None
                 raise
             yield view
-            if view.is_over:
+            if view.is_over or (until_held and view.has_held_jobs):
                 return
             left = deadline - time.monotonic()
             if left <= 0:
                 raise TimeoutError(f"{job} is still {view.state}.")
-            query = StatusQuery(round(min(POLL_SECONDS, left), 3), view.state)
+            query = StatusQuery(round(min(POLL_SECONDS, left), 3), view.state, until_held or None)
             linger = int(min(refresh, left, routes.MAX_WAIT_SECONDS)) if refresh > POLL_SECONDS else 0
 
     def wait(self, job: JobId, *, timeout: float | None = None) -> JobView:
@@ -494,6 +501,19 @@ class Client:
     ) -> int:
         """Resume from the saved checkpoint, with any limit that is given raised."""
         return self._call(routes.RELEASE, ReleaseRequest(memory, disk, cores, time_limit), job).jobs
+
+    def edit(
+        self,
+        job: JobId,
+        *,
+        memory: int | None = None,
+        disk: int | None = None,
+        time_limit: float | None = None,
+        priority: int | None = None,
+        max_running: int | None = None,
+    ) -> int:
+        """Change a job or an array that is not over, up or down. 0 lifts `time_limit` or `max_running`."""
+        return self._call(routes.EDIT, EditRequest(memory, disk, time_limit, priority, max_running), job).jobs
 
     def remove(self, job: JobId) -> int:
         return self._call(routes.REMOVE, Nothing(), job).jobs

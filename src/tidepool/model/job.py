@@ -296,7 +296,7 @@ class JobRecord(Struct, frozen=True, omit_defaults=True):
     user: UserName
     version: int  # rises with every change, which makes each change a compare-and-set
     state: JobState
-    needs: Resources  # the spec's, unless the job was released with more
+    needs: Resources  # the spec's, unless it has grown, or was edited or released with more
     time_limit: float | None = None  # likewise
     reason: str = ""
     campus: CampusName | None = None  # whose controller looks after it; None while it waits in the queue
@@ -335,6 +335,7 @@ class JobRecord(Struct, frozen=True, omit_defaults=True):
     ended_epoch: int = 0  # it ended by this one, in writes that the ledger has lost
     twin_of: JobId = ""  # the job that this was in a ledger that has been merged
     outlived_epoch: int = 0  # a salvaged ledger has it end by this one, so it runs again from its start
+    priority: int | None = None  # if it was edited apart from its array
 
     @property
     def files_under(self) -> JobId:

@@ -23,6 +23,7 @@ class Reason(StrEnum):
     NO_FREE_SLOT = "no_free_slot"
     PREPARING = "preparing"
     WAITING_FOR_JOBS = "waiting_for_jobs"
+    MAX_RUNNING = "max_running"
 
     # Running
     RESUMING = "resuming"  # it has a runner, which is still making its processes

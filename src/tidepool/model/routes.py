@@ -32,6 +32,7 @@ from tidepool.model.upkeep import MONTH_PATTERN, Drains, DrainView, Platforms, U
 from tidepool.model.views import (
     Affected,
     CheckpointPage,
+    EditRequest,
     History,
     HistoryPage,
     HostPage,
@@ -112,10 +113,14 @@ class CheckpointsQuery(Request, frozen=True):
 
 
 class StatusQuery(Request, frozen=True):
-    """Waits up to `wait` seconds for the job to be over, or to be in another state than `state`."""
+    """Waits up to `wait` seconds for the job to be over, or to be in another state than `state`.
+
+    With `held`, a held job of an array ends the wait too.
+    """
 
     wait: Wait = 0
     state: JobState | None = None
+    held: bool | None = None
 
 
 class OutputQuery(Request, frozen=True):
@@ -253,6 +258,7 @@ HOLD = Route("POST", f"{_JOB}/hold", Nothing, Affected, "Stop a job or an array 
 SAVE = Route("POST", f"{_JOB}/save", SaveJobs, Saving, "Have what is running saved now, and perhaps held")
 SAVING = Route("GET", f"{_JOB}/save", Nothing, Saving, "Show whether that is done")
 RELEASE = Route("POST", f"{_JOB}/release", ReleaseRequest, Affected, "Resume what is held")
+EDIT = Route("POST", f"{_JOB}/edit", EditRequest, Affected, "Change the limits or turn of what is not over")
 RERUN = Route("POST", f"{_JOB}/rerun", RerunRequest, Submitted, "Run what failed again, or resume it")
 EXPORT = Route("POST", _CHECKPOINTS, ExportRequest, Affected, "Bring saved checkpoints to the vault")
 CHECKPOINTS = Route("GET", _CHECKPOINTS, CheckpointsQuery, CheckpointPage, "Show whether they are there")

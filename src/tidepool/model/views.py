@@ -60,6 +60,16 @@ class ReleaseRequest(Request, frozen=True):
     time_limit: float | None = None
 
 
+class EditRequest(Request, frozen=True, omit_defaults=True):
+    """What is left out stays as it is. A `time_limit` or `max_running` of 0 lifts that limit."""
+
+    memory: int | None = None
+    disk: int | None = None
+    time_limit: float | None = None
+    priority: int | None = None
+    max_running: int | None = None
+
+
 class Submitted(Struct, frozen=True):
     id: JobId
     jobs: int
@@ -67,7 +77,7 @@ class Submitted(Struct, frozen=True):
 
 
 class Affected(Struct, frozen=True):
-    """The answer to a hold, release, cancel or remove. `jobs` leaves out those that it did not apply to."""
+    """The answer to a change of a job or an array. `jobs` leaves out those that it did not apply to."""
 
     id: JobId
     jobs: int
@@ -144,8 +154,16 @@ class JobView(Struct, frozen=True):
     cpu_seconds: float | None = None
     row: dict[str, str] | None = None  # of a sweep's table, by column
     columns: tuple[str, ...] = ()  # in order, if any is a number, which JavaScript would put first
+    priority: int = 0
+    max_running: int | None = None
+    max_memory: int | None = None  # up to which `needs` grows
+    max_disk: int | None = None
     lacks_row: bool = False  # it has one, which the vault could not read
     campuses: tuple[CampusName, ...] = ()  # that it is bound to, by its own wish or its parents'
+
+    @property
+    def has_held_jobs(self) -> bool:
+        return JobState.HELD in (self.counts or (self.state,))
 
     @property
     def is_over(self) -> bool:

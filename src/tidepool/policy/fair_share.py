@@ -86,6 +86,10 @@ class FairQueue(Generic[Kind]):
     def first(self, user: UserName, kind: Kind) -> int:
         return self._lines[user][kind].first()
 
+    def front(self, user: UserName) -> int | None:
+        """The lowest of all that user's places."""
+        return min((line.first() for line in self._lines.get(user, {}).values()), default=None)
+
     def rank(self, user: UserName) -> tuple[_Rank, _Rank]:
         """The lowest has the next turn."""
         standing = self._standing(user)
@@ -164,7 +168,7 @@ class FairQueue(Generic[Kind]):
         while parties:
             _, party = heapq.heappop(parties)
             user = heapq.heappop(members[party])[-1]
-            if turn := self._oldest_that_fits(user, fits, defers, misfits):
+            if turn := self._first_that_fits(user, fits, defers, misfits):
                 self.note_served(user)
                 yield turn
                 heapq.heappush(members[party], self._standing(user).rank())
@@ -177,7 +181,7 @@ class FairQueue(Generic[Kind]):
             parties.setdefault(standing.party, []).append(standing)
         return parties
 
-    def _oldest_that_fits(
+    def _first_that_fits(
         self,
         user: UserName,
         fits: Callable[[Kind], bool],

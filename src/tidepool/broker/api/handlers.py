@@ -89,9 +89,14 @@ def _stop(route: Route[Q, A], stop: Callable[[Control, UserName, str, bool, Q], 
 
 
 async def _status(call: Call, query: StatusQuery) -> JobView:
+    def is_news(view: JobView) -> bool:
+        return (
+            view.is_over or query.state not in (None, view.state) or bool(query.held and view.has_held_jobs)
+        )
+
     view, table = await call.watch(
         lambda core, user: (core.reports.status(user, call.subject), table_of(core, user, call.subject)),
-        lambda seen: seen[0].is_over or query.state not in (None, seen[0].state),
+        lambda seen: is_news(seen[0]),
         query.wait,
     )
     return (await with_rows(call, table, [view]))[0]
@@ -235,6 +240,7 @@ _stop(routes.HOLD, lambda control, user, job, by_admin, _: control.hold(user, jo
 _stop(routes.SAVE, lambda control, user, job, admin, r: control.save(user, job, admin, then_hold=r.then_hold))
 _step(routes.SAVING, lambda core, user, job, _: core.control.saving(user, job))
 _change(routes.RELEASE, lambda core, user, job, request: core.control.release(user, job, request))
+_change(routes.EDIT, lambda core, user, job, request: core.editor.edit(user, job, request))
 _change(routes.REMOVE, lambda core, user, job, _: core.control.remove(user, job))
 _serve(routes.SPEC, _spec)
 _step(routes.HISTORY, lambda core, user, job, _: core.reports.history(user, job))

@@ -16,6 +16,7 @@ from tidepool.broker.core.jobs.admission import Admission
 from tidepool.broker.core.jobs.changes import Changes
 from tidepool.broker.core.jobs.control import Control
 from tidepool.broker.core.jobs.dependencies import Dependencies
+from tidepool.broker.core.jobs.editing import Editor
 from tidepool.broker.core.jobs.exports import Exports
 from tidepool.broker.core.jobs.history import Histories
 from tidepool.broker.core.jobs.records import Jobs
@@ -101,6 +102,7 @@ class BrokerCore:
         self.control = Control(
             outbox, jobs, histories, directory, storage, exports, dependencies, assignments
         )
+        self.editor = Editor(outbox, jobs, histories, directory, clock)
         witnesses = Witnesses(snapshot, outbox, members, directory, assignments, clock)
         unheard = self.unheard = UnheardHosts(snapshot, outbox, members, self.control)
         self.merged = frozenset(snapshot.raw(Table.MERGED))
@@ -146,6 +148,7 @@ class BrokerCore:
         self.chore = _COMMITTING  # to blame for an error of `tick` or `drain`
         if not self.halted:
             self.control.finish_sweeps()
+            self.editor.finish_edits()
             trust.repeat_owed(snapshot)
 
     @property

@@ -17,7 +17,7 @@ from tidepool.model.job import JobRecord, JobState
 from tidepool.model.problem import Problem
 from tidepool.model.reasons import Reason
 from tidepool.model.spec import FILES, RESUME, RESUME_END, SNAPSHOT, Bundle, InputSource, JobSpec, Origin
-from tidepool.model.views import ReleaseRequest
+from tidepool.model.views import EditRequest, ReleaseRequest
 
 T = TypeVar("T")
 
@@ -265,6 +265,8 @@ class Submission(Struct, frozen=True, omit_defaults=True, gc=False):
     removed_mend: int = 0  # the latest of them that had other inputs, and is gone
     removed_inputs: tuple[str, ...] = ()  # where the inputs of all such reruns landed
     sources: tuple[InputSource, ...] = ()
+    edits: EditRequest | None = None  # all that were made to the whole of it; `limits` may raise them
+    editing: EditRequest | None = None  # begun on its records, like `sweep`
     # See `dependencies` for the rest.
     is_waiting: bool = False  # for its parents
     held_for: JobId | None = None  # the failed job because of which `rest` is held
@@ -273,6 +275,18 @@ class Submission(Struct, frozen=True, omit_defaults=True, gc=False):
         0  # an earlier one ran before the ledger was recovered, and may have read other results
     )
     left_out: dict[JobId, frozenset[int]] = {}  # of `gathered`, as a given-up broker had removed those tasks
+
+    @property
+    def priority(self) -> int:
+        return (
+            self.spec.priority if self.edits is None or self.edits.priority is None else self.edits.priority
+        )
+
+    @property
+    def max_running(self) -> int | None:
+        if self.edits and self.edits.max_running is not None:
+            return self.edits.max_running or None
+        return self.spec.max_running if self.spec.array else None
 
     def has_read_lost_results(self, record: JobRecord) -> bool:
         """By the time of its last save."""

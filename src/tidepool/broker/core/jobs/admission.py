@@ -235,6 +235,8 @@ class Admission:
             limits.check_range("the number of its reruns", len(rerun_of.submission.reruns) + 1, 1, MAX_RERUNS)
             if not rerun_of.submission.is_waiting:  # they have succeeded, and may since have been removed
                 spec = replace(spec, after=())
+            earlier = rerun_of.submission
+            spec = replace(spec, priority=earlier.priority, max_running=earlier.max_running)
         self._dependencies.require_parents(user, spec)
         self._dependencies.require_whole(spec, rerun_of)
         submission = replace(submission, spec=spec, is_waiting=bool(spec.parents))
@@ -343,7 +345,8 @@ class Admission:
 
 def _as_released(spec: JobSpec, records: list[JobRecord]) -> JobSpec:
     """With the largest limits that those jobs had come to have. A VM keeps the size that it booted with."""
-    time_limit = spec.time_limit and max(record.time_limit or 0 for record in records)
+    times = [record.time_limit or 0 for record in records]
+    time_limit = max(times) if all(times) else None
     spec = replace(spec, disk=max(record.needs.disk for record in records), time_limit=time_limit)
     if spec.runtime == VM:
         return spec
@@ -358,7 +361,9 @@ def _as_asked(spec: JobSpec, request: RerunRequest) -> JobSpec:
     kept = (each for each in spec.excerpts if each.lands_as not in names and each not in again)
     spec = replace(spec, excerpts=(*kept, *added))
     given = {"time_limit": request.time_limit, "memory": request.memory, "disk": request.disk}
-    return replace(spec, **{name: value for name, value in given.items() if value is not None})
+    spec = replace(spec, **{name: value for name, value in given.items() if value is not None})
+    most_memory = spec.max_memory and max(spec.max_memory, spec.memory)
+    return replace(spec, max_memory=most_memory, max_disk=spec.max_disk and max(spec.max_disk, spec.disk))
 
 
 def _key_is_taken(family: Family) -> TidepoolError:

@@ -101,7 +101,7 @@ class Archive:
     def count(self, family: Family, task: int, state: JobState, demand: Demand | None, change: int) -> None:
         """A job has become dormant, or has stopped being so."""
         array, member = (family.number, task) if family.is_array else (None, family.number)
-        group = Group(family.submission.user, state, array, demand)
+        group = Group(family.submission.user, state, array, demand, family.priority_of(None) if demand else 0)
         if change > 0:
             self._piles.setdefault(group, {})[member] = family
             self._grown[group] = None

@@ -98,6 +98,8 @@ class Changes:
             _check_standing(old, campus, change)
             new = self._decide(old, family.submission.spec_of(task_of(old.id)), action)
             new = _held_if_asked(old, new)
+            if old.state is JobState.HELD and new.state is JobState.RESTORING and family.room <= 0:
+                new = replace(new, state=JobState.QUEUED)  # a copy has turned up, but not its turn
             if is_oversized(new):
                 raise RefusedError("the record would be too large")
         except RefusedError as refusal:

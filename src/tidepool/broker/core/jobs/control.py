@@ -226,7 +226,7 @@ class Control:
 
     def _check_limits(self, family: Family, record: JobRecord | None, request: ReleaseRequest) -> None:
         spec = family.submission.spec
-        now = (record.needs, record.time_limit) if record else (spec.needs, spec.time_limit)
+        now = (record.needs, record.time_limit) if record else family.first_limits
         needs, time_limit = raised(*now, request)
         for what, asked, kept in (
             ("memory", request.memory, needs.memory),

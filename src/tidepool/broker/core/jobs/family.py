@@ -11,19 +11,24 @@ from tidepool.model.ids import Digest, JobId, UserName
 from tidepool.model.job import JobRecord, JobState
 from tidepool.model.limits import MAX_ARRAY
 from tidepool.model.spec import Resources
-from tidepool.model.views import ReleaseRequest
+from tidepool.model.views import EditRequest, ReleaseRequest
 
 _PLACES = MAX_ARRAY + 1  # for each submission; odd, so that single jobs' places spread over a hash table
 REST = MAX_ARRAY  # in the queue, the rest stand behind the tasks that have had a turn
+_RANK = 1 << 100  # beyond every place of one priority
 _ONE_TASK = range(1)
 
 
-def queue_place(number: int, task: int) -> int:
-    return number * _PLACES + task
+def queue_place(number: int, task: int, priority: int) -> int:
+    return number * _PLACES + task - priority * _RANK
 
 
 def split_place(place: int) -> tuple[int, int]:
-    return divmod(place, _PLACES)
+    return divmod(place % _RANK, _PLACES)
+
+
+def priority_at(place: int) -> int:
+    return -(place // _RANK)
 
 
 def to_bitmap(tasks: Iterable[int], size: int) -> bytes:
@@ -45,6 +50,17 @@ def raised(
     return larger, time_limit and max(time_limit, limits.time_limit or 0)
 
 
+def edited(
+    needs: Resources, time_limit: float | None, edit: EditRequest | None
+) -> tuple[Resources, float | None]:
+    if edit is None:
+        return needs, time_limit
+    memory = needs.memory if edit.memory is None else edit.memory
+    disk = needs.disk if edit.disk is None else edit.disk
+    time_limit = time_limit if edit.time_limit is None else edit.time_limit or None
+    return Resources(memory, disk, needs.cores), time_limit
+
+
 def stored_bytes(record: JobRecord) -> int:
     output = record.output
     return output.stdout.length + output.stderr.length + (record.results.size if record.results else 0)
@@ -57,6 +73,7 @@ class Group(Struct, frozen=True, array_like=True, gc=False):
     state: JobState
     array: int | None  # None for single jobs
     demand: Demand | None = None  # if they are queued
+    priority: int = 0  # likewise
 
     def job_id(self, member: int) -> JobId:
         return str(member) if self.array is None else f"{self.array}.{member}"
@@ -93,6 +110,7 @@ class Family(Struct, eq=False, gc=False):
     stored_bytes: int = 0  # of output and results
     cursor: int = 0  # every task before this position has a record
     awaited: JobId = ""  # the first of its parents that has yet to succeed
+    active: int = 0  # jobs that have left the queue, and are neither held nor over
 
     @classmethod
     def of(cls, number: int, submission: Submission) -> "Family":
@@ -116,8 +134,22 @@ class Family(Struct, eq=False, gc=False):
 
     @property
     def rest_limits(self) -> tuple[Resources, float | None]:
-        spec, limits = self.submission.spec, self.submission.limits
-        return raised(spec.needs, spec.time_limit, limits) if limits else (spec.needs, spec.time_limit)
+        limits = self.submission.limits
+        return raised(*self.first_limits, limits) if limits else self.first_limits
+
+    @property
+    def first_limits(self) -> tuple[Resources, float | None]:
+        """As submitted or edited, whatever a release has added."""
+        spec = self.submission.spec
+        return edited(spec.needs, spec.time_limit, self.submission.edits)
+
+    @property
+    def room(self) -> int:
+        """How many more of its jobs may leave the queue."""
+        return (self.submission.max_running or MAX_ARRAY) - self.active
+
+    def priority_of(self, record: JobRecord | None) -> int:
+        return self.submission.priority if record is None or record.priority is None else record.priority
 
     def demand(self, needs: Resources) -> Demand:
         return Demand.of(self.submission, needs)

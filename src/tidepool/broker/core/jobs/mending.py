@@ -10,7 +10,7 @@ from tidepool.broker.core.jobs.parents import UNSUCCESSFUL
 from tidepool.broker.core.jobs.records import Jobs
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import submission_of
-from tidepool.model.job import JobRecord, JobState
+from tidepool.model.job import JobState
 from tidepool.model.limits import MAX_EXCERPTS
 from tidepool.model.spec import VM, Excerpt, JobSpec
 
@@ -73,10 +73,11 @@ class Runs:
     def with_latest_limits(self, spec: JobSpec, tasks: list[int]) -> JobSpec:
         """The largest, if they differ, as an array has one spec."""
         latest = self._latest(tasks)
-        asked = {run.number: run.submission.spec for run in latest.values()}.values()
+        runs = {run.number: run for run in latest.values()}.values()
         known = (self._jobs.record(run, task) for task, run in latest.items() if task in run.records)
-        limited: list[JobSpec | JobRecord] = [*asked, *filter(None, known)]  # which `release` may have raised
-        specs, times = [each.needs for each in limited], [each.time_limit or 0 for each in limited]
+        limited = [run.first_limits for run in runs] + [(x.needs, x.time_limit) for x in known if x]
+        specs, times = [needs for needs, _ in limited], [time_limit or 0 for _, time_limit in limited]
+        asked = [run.submission.spec for run in runs]
         return replace(
             spec,
             memory=max(each.memory for each in (asked if spec.runtime == VM else specs)),

@@ -14,6 +14,7 @@ from tidepool.broker.core.accounts.footprint import Footprint, weight_of
 from tidepool.broker.core.jobs.archive import Archive
 from tidepool.broker.core.jobs.family import REST, Family, Volume, queue_place, stored_bytes
 from tidepool.broker.core.jobs.history import Histories
+from tidepool.broker.core.jobs.throttle import Throttle
 from tidepool.broker.core.jobs.transitions import (
     CANCELLED_BY_OWNER,
     HELD_BY_OWNER,
@@ -63,6 +64,11 @@ def looked_after_by(record: JobRecord) -> CampusName | None:
     return None if record.is_settled else record.campus
 
 
+def _turns_of(submission: Submission) -> object:
+    """All of it that says whether and where its jobs stand in the queue."""
+    return submission.is_waiting, submission.priority, submission.max_running
+
+
 def _remains(family: Family) -> Iterator[JobId | Volume]:
     for task, entry in family.records.items():
         if not isinstance(entry, Volume):
@@ -94,6 +100,7 @@ class Jobs:
         self.before_end: Callable[[JobRecord], JobRecord] = lambda record: record
         # Told of each change of state, with the tasks that it may have ended.
         self.on_change: Callable[[Family, Sequence[int]], None] = lambda family, ended: None
+        self._throttles: dict[int, Throttle[Demand]] = {}  # of arrays with `max_running` and waiting jobs
         self._orphans: list[Iterator[JobId | Volume]] = []  # of removed submissions, still to be deleted
         self._load(snapshot)
 
@@ -211,13 +218,13 @@ class Jobs:
     def amend(self, family: Family, submission: Submission) -> None:
         if not family.is_array:
             self._unpack(family, 0)
-        self._count_rest(family, -1)
-        old, family.submission = family.submission, submission
-        self._count_rest(family, +1)
-        for task, record in family.records.items() if old.is_waiting and not submission.is_waiting else ():
-            if isinstance(record, JobRecord) and record.state is JobState.QUEUED:
-                self._count_record(family, task, record, -1)
-                self._count_record(family, task, record, +1)  # which now puts it in the queue
+        old = family.submission
+        records = family.records.items() if _turns_of(old) != _turns_of(submission) else ()
+        queued = [(task, x) for task, x in records if isinstance(x, JobRecord) and x.state is JobState.QUEUED]
+        for change, family.submission in ((-1, old), (+1, submission)):
+            self._count_rest(family, change)
+            for task, waiting in queued:
+                self._count_record(family, task, waiting, change)
         for task, record in family.records.items() if old.gathered != submission.gathered else ():
             if isinstance(record, JobRecord) and (campus := looked_after_by(record)):  # since a restore
                 self._outbox.send(campus, JobNews(record, submission.spec_of(task)))
@@ -284,7 +291,8 @@ class Jobs:
         for volume in self.archive.pack():
             if demand := volume.group.demand:
                 for number in sorted(volume.members)[1:]:
-                    self._queue.discard(volume.group.user, demand, queue_place(number, REST))
+                    place = queue_place(number, REST, volume.group.priority)
+                    self._queue.discard(volume.group.user, demand, place)
 
     def purge(self) -> None:
         budget = PURGES_PER_TICK
@@ -361,7 +369,8 @@ class Jobs:
     def _line_up_packed(self, numbers: Iterable[int]) -> None:
         for family in map(self.numbered, numbers):
             demand = family.demand(family.rest_limits[0])
-            self._queue.add(family.submission.user, demand, queue_place(family.number, REST))
+            place = queue_place(family.number, REST, family.submission.priority)
+            self._queue.add(family.submission.user, demand, place)
             self.queue_grew = True
 
     def _unpack(self, family: Family, task: int) -> None:
@@ -378,6 +387,7 @@ class Jobs:
             new
             and looked_after_by(new)
             and (new.state, new.campus, new.needs) == (old.state, old.campus, old.needs)
+            and new.priority == old.priority
         ):
             family.records[task] = new  # a save or a repair, which is nearly every change
             self._count_bytes(family, stored_bytes(new) - stored_bytes(old))
@@ -409,11 +419,14 @@ class Jobs:
             else:
                 del self.on_campus[campus][record.id]
             if record.awaits_turn:
-                self._line_up(family, replace(family.demand(record.needs), home=campus), task, change)
-            elif record.state not in (JobState.HELD, JobState.STRANDED, JobState.FINISHING, *FINAL_STATES):
-                self._queue.count_slots(record.user, change * slots_for(record.needs))
+                self._line_up(family, replace(family.demand(record.needs), home=campus), task, change, record)
+            elif record.state is not JobState.HELD and record.state not in FINAL_STATES:
+                family.active += change  # a stranded or finishing job may run again without another turn
+                self._throttle(family)
+                if record.state not in (JobState.STRANDED, JobState.FINISHING):
+                    self._queue.count_slots(record.user, change * slots_for(record.needs))
         elif record.state is JobState.QUEUED:
-            self._line_up(family, family.demand(record.needs), task, change)
+            self._line_up(family, family.demand(record.needs), task, change, record)
         elif record.state in FINAL_STATES:
             self.archive.count(family, task, record.state, None, change)
 
@@ -432,7 +445,9 @@ class Jobs:
         if not numbers:
             del waiting[demand]
 
-    def _line_up(self, family: Family, demand: Demand, task: int, change: int) -> None:
+    def _line_up(
+        self, family: Family, demand: Demand, task: int, change: int, record: JobRecord | None = None
+    ) -> None:
         if family.submission.is_waiting:
             if task == REST:
                 self._note_waiting(family, demand, change)
@@ -440,8 +455,19 @@ class Jobs:
         # One that reads other jobs' results is not packed, or a new leader would not know to keep those.
         if task == REST and not (family.is_array or family.submission.gathered):
             self.archive.count(family, 0, JobState.QUEUED, demand, change)
-        if change > 0:
-            self._queue.add(family.submission.user, demand, queue_place(family.number, task))
-            self.queue_grew = True
+        user, place = family.submission.user, queue_place(family.number, task, family.priority_of(record))
+        if family.submission.max_running:
+            throttle = self._throttles.setdefault(family.number, Throttle(self._queue, user))
+            throttle.add(demand, place) if change > 0 else throttle.discard(place)
+            self._throttle(family)
+        elif change > 0:
+            self._queue.add(user, demand, place)
         else:
-            self._queue.discard(family.submission.user, demand, queue_place(family.number, task))
+            self._queue.discard(user, demand, place)
+        self.queue_grew |= change > 0
+
+    def _throttle(self, family: Family) -> None:
+        if throttle := self._throttles.get(family.number):
+            self.queue_grew |= throttle.allow(family.room)
+        else:
+            self._throttles.pop(family.number, None)

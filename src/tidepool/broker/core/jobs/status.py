@@ -1,5 +1,6 @@
 """A job's or an array's status, as its owner sees it."""
 
+from functools import cache
 from math import ceil
 
 from msgspec.structs import replace
@@ -9,7 +10,7 @@ from tidepool.broker.core.jobs.family import Family
 from tidepool.broker.core.jobs.history import Histories
 from tidepool.broker.core.jobs.losses import losses_of
 from tidepool.broker.core.jobs.transitions import CANCELLED_BY_OWNER, HELD_BY_OWNER, dependency_failed
-from tidepool.broker.core.jobs.waits import Waits
+from tidepool.broker.core.jobs.waits import Waits, held_back
 from tidepool.broker.core.placement.directory import Demand, Directory
 from tidepool.broker.core.placement.dispatch import Dispatcher
 from tidepool.broker.core.settings import Clock
@@ -54,6 +55,7 @@ class Viewer:
         self._dispatcher = dispatcher
         self._waits = waits
         self._clock = clock
+        self._top_priority = cache(waits.top_priority)
         self._reasons: dict[Demand, tuple[str, str]] = {}
 
     def array(self, family: Family) -> JobView:
@@ -66,6 +68,8 @@ class Viewer:
         if family.rest_count and submission.rest is JobState.QUEUED:
             code, why = self._why_queued(family, needs)
             reason += f"; {why}"
+        elif JobState.QUEUED in counts and (own := held_back(family)):
+            code, reason = own[0], f"{reason}; {own[1]}"
         elif family.rest_count and submission.held_for:
             code, reason = Reason.DEPENDENCY_FAILED, f"{reason}; {dependency_failed(submission.held_for)}"
         return JobView(
@@ -81,6 +85,10 @@ class Viewer:
             reason_code=code,
             checkpoint=submission.spec.checkpoint_kind,
             campuses=submission.spec.campuses,
+            priority=submission.priority,
+            max_running=submission.max_running,
+            max_memory=submission.spec.max_memory,
+            max_disk=submission.spec.max_disk,
         )
 
     def job(self, family: Family, record: JobRecord) -> JobView:
@@ -112,6 +120,9 @@ class Viewer:
             checkpoint=submission.spec.checkpoint_kind,
             campuses=submission.spec.campuses,
             warning=MAY_LACK_OUTPUT if record.gaps or may_lack_end else "",
+            priority=family.priority_of(record),
+            max_memory=submission.spec.max_memory,
+            max_disk=submission.spec.max_disk,
             gaps=record.gaps,
             may_lack_end=may_lack_end,
         )
@@ -178,7 +189,7 @@ class Viewer:
         if record.state in FINAL_STATES or record.state is JobState.HELD:
             return code, record.reason
         if record.campus is None:
-            return self._why_queued(family, record.needs)
+            return self._why_queued(family, record.needs, record)
         if record.campus not in self._dispatcher.intakes:
             why = (
                 f"no site controller serves {record.campus}, so it cannot be started or saved until one does"
@@ -192,15 +203,22 @@ class Viewer:
                 f"It is being saved, and will then be held. {record.reason}".strip(),
             )
         if record.awaits_turn:
-            return self._why_queued(family, record.needs)
+            return self._why_queued(family, record.needs, record)
         if record.runner is None and not record.reason:
             return Reason.PREPARING, f"{record.campus} is preparing a host for it"
         return code, record.reason
 
-    def _why_queued(self, family: Family, needs: Resources) -> tuple[str, str]:
+    def _why_queued(
+        self, family: Family, needs: Resources, record: JobRecord | None = None
+    ) -> tuple[str, str]:
         if family.submission.is_waiting:
             return Reason.WAITING_FOR_JOBS, f"waiting for {family.awaited or 'other jobs'} to succeed"
+        if own := held_back(family):
+            return own
         demand = family.demand(needs)
         if demand not in self._reasons:
             self._reasons[demand] = self._waits.explain(family.submission.user, demand)
-        return self._reasons[demand]
+        code, why = self._reasons[demand]
+        if (top := self._top_priority(family.submission.user)) > family.priority_of(record):
+            why += f"; your jobs of priority {top} go first"
+        return code, why

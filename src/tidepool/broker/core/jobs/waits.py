@@ -3,17 +3,30 @@
 from collections import Counter
 
 from tidepool.broker.core.jobs.admission import why_too_much
+from tidepool.broker.core.jobs.family import Family, priority_at
 from tidepool.broker.core.placement.directory import Demand, Directory
 from tidepool.broker.core.placement.dispatch import Dispatcher
 from tidepool.broker.core.placement.reservations import Claimant
 from tidepool.model.campuses import allows
 from tidepool.model.fleet import HostState
 from tidepool.model.ids import UserName
+from tidepool.model.limits import MAX_PRIORITY
 from tidepool.model.reasons import Reason
 from tidepool.model.units import counted
 from tidepool.policy.fair_share import FairQueue
 
 _OUT_OF_REACH = "on a campus with no site controller"
+
+
+def held_back(family: Family) -> tuple[str, str] | None:
+    """The code and the words, if its own array keeps a job out of the queue."""
+    if family.room > 0:
+        return None
+    most, running = family.submission.max_running, counted(family.active, "job")
+    return (
+        Reason.MAX_RUNNING,
+        f"waiting for its turn: max_running is {most:,}, and its array has {running} under way",
+    )
 
 
 class Waits:
@@ -36,6 +49,11 @@ class Waits:
             where = counted(len(kept), "host")
             code, cause = Reason.NO_ROOM_ON_HOSTS, f"waiting for room, which the pool is gathering on {where}"
         return code, f"{cause} ({counted(hosts.total(), 'host')}: {listed})"
+
+    def top_priority(self, user: UserName) -> int:
+        """Among that user's jobs in the queue."""
+        front = self._queue.front(user)
+        return -MAX_PRIORITY if front is None else priority_at(front)
 
     def _cause(self, user: UserName, hosts: Counter[str]) -> tuple[str, str]:
         if not hosts["free"] and not hosts["busy"]:

@@ -115,7 +115,8 @@ class Reservations:
         for place in self._queue.places(*claimant):
             number, task = split_place(place)
             family = self._jobs.families.get(str(number))
-            if (covered := covered + (family.rest_count if family and task == REST else 1)) >= hosts:
+            covered += min(family.rest_count, family.room) if family and task == REST else 1
+            if covered >= hosts:
                 return True
         return False
 

@@ -1,0 +1,151 @@
+"""An owner's change to the limits and the turn of a job or an array that is not over.
+
+The submission keeps what was submitted, and beside it the edits, which cover its jobs that have no record.
+An array's records may take many batches. The first write says what is under way, so any leader finishes it.
+"""
+
+from collections.abc import Iterable
+
+from msgspec.structs import asdict, replace
+
+from tidepool.broker.core.jobs.admission import require_offered
+from tidepool.broker.core.jobs.family import Family, edited
+from tidepool.broker.core.jobs.history import Histories
+from tidepool.broker.core.jobs.records import Jobs
+from tidepool.broker.core.outbox import Outbox
+from tidepool.broker.core.placement.directory import Directory
+from tidepool.broker.core.settings import Clock
+from tidepool.model import limits
+from tidepool.model.errors import Code, TidepoolError
+from tidepool.model.ids import JobId, UserName
+from tidepool.model.job import FINAL_STATES, JobRecord, ResourceUse
+from tidepool.model.spec import RESIZING, VM, Resources
+from tidepool.model.units import format_duration, format_size
+from tidepool.model.views import Affected, EditRequest
+
+
+class Editor:
+    def __init__(
+        self, outbox: Outbox, jobs: Jobs, histories: Histories, directory: Directory, clock: Clock
+    ) -> None:
+        self._outbox = outbox
+        self._jobs = jobs
+        self._histories = histories
+        self._directory = directory
+        self._clock = clock
+
+    def edit(self, user: UserName, job: JobId, request: EditRequest) -> Affected:
+        family, record = self._jobs.owned(user, job)
+        is_task = record is not None and family.is_array
+        counts = {record.state: 1} if record else family.counts
+        count = sum(number for state, number in counts.items() if state not in FINAL_STATES)
+        if request == EditRequest():
+            raise _invalid("Name what to change: memory, disk, time_limit, priority or max_running.")
+        if record and request.max_running is not None:
+            whole = f" Edit {family.number}." if is_task else ""
+            raise _invalid(f"max_running is for a whole array, and {job} is one job.{whole}")
+        if not count:
+            raise TidepoolError(Code.CONFLICT, f"{job} is over. `tidepool rerun` takes other limits.")
+        self._check(family, [record] if record else self._examples(family), request)
+        answer = Affected(job, count)
+        self._outbox.boundary()
+        if record and is_task:
+            new = _as_edited(record, request)
+            self._put(
+                family, record, new if request.priority is None else replace(new, priority=request.priority)
+            )
+            return answer
+        old, given = family.submission, {k: v for k, v in asdict(request).items() if v is not None}
+        released = old.limits and replace(old.limits, **dict.fromkeys(given.keys() & asdict(old.limits)))
+        edits = replace(old.edits or EditRequest(), **given)
+        self._jobs.amend(family, replace(old, edits=edits, editing=request, limits=released))
+        if self._outbox.answer_early:
+            self._outbox.answer_early(answer)
+        self._finish(family, request)
+        return answer
+
+    def finish_edits(self) -> None:
+        for family in self._jobs.families.values():
+            if family.submission.editing:
+                self._finish(family, family.submission.editing)
+
+    def _finish(self, family: Family, request: EditRequest) -> None:
+        for record in _unfinished(family):
+            new = _as_edited(record, request)
+            self._put(family, record, new if request.priority is None else replace(new, priority=None))
+        self._outbox.boundary()
+        self._jobs.amend(family, replace(family.submission, editing=None))
+
+    def _put(self, family: Family, old: JobRecord, new: JobRecord) -> None:
+        if new != old:
+            self._outbox.boundary()
+            self._jobs.put(family, old, replace(new, version=old.version + 1))
+
+    def _examples(self, family: Family) -> list[JobRecord]:
+        """Of an array: its records, and one job that stands for the rest."""
+        has_rest = family.rest_count and family.submission.rest not in FINAL_STATES
+        one_of_rest = self._jobs.record(family, family.next_of_rest()) if has_rest else None
+        return [*_unfinished(family), *filter(None, [one_of_rest])]
+
+    def _check(self, family: Family, records: Iterable[JobRecord], request: EditRequest) -> None:
+        spec = family.submission.spec
+        limits.check_turns(request.priority or 0, request.max_running or None)
+        limits.check_needs(*edited(spec.needs, None, request))
+        if spec.runtime == VM and request.memory not in (None, spec.memory):
+            raise _invalid("A VM keeps the memory that it boots with. Submit it again with another size.")
+        if request.disk is not None:
+            origins = (origin.bundle for origin in family.submission.origins.values())
+            given = [each.size for each in (spec.inputs, spec.software, *origins, *spec.excerpts) if each]
+            if (size := max(given, default=0)) > request.disk:
+                raise _invalid(f"Its files take {format_size(size)}, so it needs at least that much disk.")
+        sizes: set[Resources] = set()
+        for record in records:
+            needs, time_limit = edited(record.needs, record.time_limit, request)
+            if needs != record.needs:
+                sizes.add(needs)
+                self._check_size(record, needs)
+            if time_limit and time_limit != record.time_limit and time_limit <= (ran := self._ran(record)):
+                raise _conflict(f"{record.id} has already run for {format_duration(round(ran))}")
+        for needs in sizes:
+            require_offered(family.demand(needs), self._directory)
+
+    def _check_size(self, record: JobRecord, needs: Resources) -> None:
+        use = record.use or ResourceUse()
+        for what, old, new, peak in (
+            ("memory", record.needs.memory, needs.memory, use.peak_memory),
+            ("disk", record.needs.disk, needs.disk, use.peak_disk),
+        ):
+            if new < min(old, peak):
+                raise _conflict(f"{record.id} has already used {format_size(peak)} of {what}")
+        for placement in filter(None, (record.runner, record.trial)):
+            offer = self._directory.lines[placement.host].offer
+            if offer and RESIZING not in offer.features:
+                raise _conflict(
+                    f"{record.id} runs on {placement.host}, whose release cannot resize a running job. "
+                    "Hold it, edit it and release it"
+                )
+
+    def _ran(self, record: JobRecord) -> float:
+        if record.runner is None:
+            return record.ran_seconds
+        started = (each.started_at for each in self._histories.of(record.id) if each.epoch == record.epoch)
+        until = record.lost_at or self._clock.wall
+        return record.ran_seconds + max(until - next(started, until), 0.0)
+
+
+def _unfinished(family: Family) -> list[JobRecord]:
+    records = family.records.values()
+    return [each for each in records if isinstance(each, JobRecord) and each.state not in FINAL_STATES]
+
+
+def _as_edited(record: JobRecord, request: EditRequest) -> JobRecord:
+    needs, time_limit = edited(record.needs, record.time_limit, request)
+    return replace(record, needs=needs, time_limit=time_limit)
+
+
+def _invalid(message: str) -> TidepoolError:
+    return TidepoolError(Code.INVALID, message)
+
+
+def _conflict(why: str) -> TidepoolError:
+    return TidepoolError(Code.CONFLICT, f"Nothing was changed: {why}.")

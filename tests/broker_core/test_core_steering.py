@@ -1,0 +1,184 @@
+"""`priority`, `max_running` and `edit`."""
+
+import random
+
+import pytest
+from msgspec.structs import replace
+
+from tests.broker_core.harness import OFFER, Pool, build, commit, refused
+from tidepool.model import site_messages as site
+from tidepool.model.errors import Code
+from tidepool.model.job import Cause, JobState, ResourceUse
+from tidepool.model.reasons import Reason
+from tidepool.model.spec import FEATURES, GIB
+from tidepool.model.views import EditRequest, ReleaseRequest, RerunRequest
+
+NORTH = [f"north-{lab}{number}" for lab in "abc" for number in "12"]
+
+
+def roomy(**settings):
+    pool = Pool(**settings)
+    offer = replace(OFFER, slots=50, total=replace(OFFER.total, memory=100 * GIB, disk=900 * GIB, cores=50))
+    pool.report("north", *NORTH, offer=replace(offer, features=FEATURES))
+    return pool
+
+
+def edit(pool, job, user="ada", **changes):
+    count = pool.core.editor.edit(user, job, EditRequest(**changes)).jobs
+    pool.flush()
+    return count
+
+
+def test_priority_orders_only_ones_own_jobs():
+    pool = roomy()
+    sweep, late = pool.submit(array=3), pool.submit(priority=-1, cores=2)
+    bobs = pool.submit("bob", array=3)
+    urgent = pool.submit(priority=10, memory=GIB)
+    assert "your jobs of priority 10 go first" in pool.status(sweep).reason
+    assert "go first" not in pool.status(urgent).reason + pool.status(bobs).reason
+    edit(pool, f"{sweep}.2", priority=5)
+    assert pool.open("north", 8) == [urgent, "3.0", "1.2", "3.1", "1.0", "3.2", "1.1", late]
+
+
+def test_packed_jobs_keep_their_priorities():
+    pool = roomy(volume_jobs=2)
+    jobs = [pool.submit(priority=priority) for priority in (0, 1, 0, 1, 0, 1)]
+    pool.wait(1)
+    assert len(pool.core._jobs.families) == 2
+    edit(pool, jobs[2], priority=2)
+    assert pool.open("north", 6) == [jobs[index] for index in (2, 1, 3, 5, 0, 4)]
+
+
+def test_max_running_holds_back_only_its_array_and_says_so():
+    pool = roomy()
+    array, other = pool.submit(array=100_000, max_running=2), pool.submit()
+    assert pool.open("north", 10) == ["1.0", "1.1", other]
+    for job in (array, "1.7"):
+        assert pool.status(job).reason_code == Reason.MAX_RUNNING
+    pool.claim("1.0", "north-a1")
+    pool.mail.clear()
+    pool.end("1.0")
+    assert pool.dispatched() == ["1.2"]
+    edit(pool, array, max_running=4)
+    assert pool.dispatched() == ["1.3", "1.4"]
+    edit(pool, array, max_running=1)
+    pool.core.control.cancel("ada", "1.1")
+    assert pool.open("north", 10) == []
+    edit(pool, array, max_running=0)
+    assert len(pool.dispatched()) == 10
+    assert sum(key.startswith("job/") for key in pool.ledger) == 16
+
+
+def test_controllers_never_see_the_brokers_own_keys():
+    pool = roomy()
+    pool.submit(array=2, max_running=1, priority=3)
+    pool.say("north", site.Load(5, 0, 0, {}))
+    [spec] = [news.spec for _, news in pool.take_mail(site.JobNews)]
+    assert (spec.priority, spec.max_running) == (0, None)
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_an_array_fills_its_limit_and_never_passes_it(seed):
+    """The harness also compares the queue with a new leader's after every step."""
+    pool, chance, most = roomy(), random.Random(seed), 3
+    array = pool.submit(array=25, max_running=most)
+
+    def under_way():
+        return [job for n in range(25) if pool.record(job := f"1.{n}").state in states]
+
+    states = (JobState.RUNNING, JobState.RESTORING)
+    for _ in range(60):
+        before = len(under_way())
+        for job in pool.open("north", 20) + [x for x in under_way() if not pool.record(x).runner]:
+            if not pool.record(job).runner:
+                pool.claim(job, "north-a1")
+                chance.random() < 0.7 and pool.save(job)
+        now, waiting = len(under_way()), pool.status(array).counts.get(JobState.QUEUED, 0)
+        assert now <= max(most, before) and (now >= most or not waiting)
+        pool.open("north", 0)
+        task, step = f"1.{chance.randrange(25)}", chance.randrange(6)
+        if pool.status(array).is_over:
+            break
+        if step == 0:
+            edit(pool, array, max_running=(most := chance.randint(1, 6)), priority=chance.randint(-1, 1))
+        elif step == 1:
+            pool.core.control.hold("ada", chance.choice([task, array]))
+        elif step == 2:
+            pool.core.control.release("ada", array)
+        elif step == 3 and not pool.status(task).is_over:
+            edit(pool, task, priority=chance.randint(-2, 2), memory=chance.randint(1, 3) * GIB)
+        elif under_way():
+            pool.end(chance.choice(under_way()))
+        pool.flush()
+
+
+def test_an_edit_goes_up_and_down_and_reaches_every_kind_of_job():
+    pool = roomy()
+    array = pool.submit(array=4, key="k", time_limit=100)
+    for job in pool.open("north", 2):
+        pool.claim(job, "north-a1")
+    pool.end("1.0")
+    pool.core.control.hold("ada", array)
+    pool.core.control.release("ada", array, ReleaseRequest(memory=5 * GIB))
+    assert edit(pool, array, memory=GIB, disk=9 * GIB, time_limit=0) == 3
+    shown = [pool.status(job) for job in ("1.1", "1.3", array)]
+    assert {(x.needs.memory, x.needs.disk, x.time_limit) for x in shown} == {(GIB, 9 * GIB, None)}
+    assert pool.status("1.0").needs.memory == 2 * GIB
+    assert pool.submit(array=4, key="k", time_limit=100) == array
+
+
+def test_a_rerun_keeps_the_edits():
+    pool = roomy()
+    array = pool.submit(array=3, max_running=3)
+    edit(pool, array, memory=GIB, priority=4, max_running=1)
+    pool.core.control.cancel("ada", array)
+    view = pool.status(pool.core.admission.rerun("ada", array, RerunRequest()).id)
+    assert (view.needs.memory, view.priority, view.max_running) == (GIB, 4, 1)
+
+
+def test_another_leader_finishes_an_edit():
+    pool = roomy()
+    pool.checking = False
+    array = pool.submit(array=1500)
+    for task in range(1200):
+        pool.core.control.hold("ada", f"1.{task}")
+    pool.flush()
+    pool.core.editor.edit("ada", array, EditRequest(memory=GIB))
+    first, *others = pool.core.drain()
+    assert others
+    commit(pool.ledger, first.writes)
+    core = build(pool.ledger)
+    assert {core.storage.record(f"1.{task}").needs.memory for task in range(1500)} == {GIB}
+
+
+def test_an_edit_that_would_harm_a_job_changes_nothing():
+    pool = roomy()
+    job, array = pool.running(), pool.submit(array=2)
+    pool.save(job, use=ResourceUse(GIB, 3 * GIB))
+    pool.wait(60)
+    before = dict(pool.ledger)
+    for code, words, subject, changes in (
+        (Code.INVALID, "Name what", job, {}),
+        (Code.INVALID, "whole array", job, {"max_running": 2}),
+        (Code.INVALID, "Edit 2", "2.1", {"max_running": 2}),
+        (Code.INVALID, "max_running must", array, {"max_running": -1}),
+        (Code.INVALID, "priority must", job, {"priority": 1 << 70}),
+        (Code.INVALID, "memory, in bytes", job, {"memory": 0}),
+        (Code.INVALID, "time_limit must", job, {"time_limit": -1}),
+        (Code.INVALID, "no suitable host", array, {"memory": 900 * GIB}),
+        (Code.CONFLICT, "already used 1 GB of memory", job, {"memory": GIB // 2}),
+        (Code.CONFLICT, "already used 3 GB of disk", job, {"disk": GIB}),
+        (Code.CONFLICT, "already run for 1m", job, {"time_limit": 30}),
+    ):
+        assert words in refused(code, edit, pool, subject, **changes)
+    refused(Code.NOT_FOUND, edit, pool, job, "bob", priority=1)
+    assert pool.ledger == before
+    pool.end(job, Cause.EXITED)
+    assert "is over" in refused(Code.CONFLICT, edit, pool, job, priority=1)
+
+
+def test_a_host_that_would_ignore_a_new_size_is_named():
+    pool = Pool()
+    job = pool.running()
+    assert "north-a1, whose release" in refused(Code.CONFLICT, edit, pool, job, memory=3 * GIB)
+    assert edit(pool, job, time_limit=500) == 1
