@@ -78,7 +78,7 @@ _OUTPUTS = (
 _PRELUDES = (
     "",
     "",
-    "sleep 3600 </dev/null &",
+    "setsid sleep 3600 </dev/null >/dev/null 2>&1 &",
     "exec 2>>errors.log",
     "[ -e hard.py ] || ln stepper.py hard.py",
     "mkdir -p empty/folder",

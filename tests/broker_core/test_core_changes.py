@@ -198,6 +198,14 @@ def test_a_retry_commits_nothing_and_the_last_failure_does(pool):
     assert (view.state, view.output_bytes, view.exit_code, view.retries_used) == (JobState.FAILED, 10, 3, 1)
 
 
+def test_killed_leftovers_fail_a_job_at_once_and_its_output_is_kept(pool):
+    job = pool.running(retries=1)
+    pool.end(job, outcome=Outcome.of_leftovers(0, "killed vmstat"))
+    view = pool.status(job)
+    assert (view.state, view.output_bytes, view.exit_code, view.retries_used) == (JobState.FAILED, 10, 0, 0)
+    assert (view.reason_code, "killed vmstat" in view.reason) == ("leftovers_killed", True)
+
+
 def test_losing_hosts_uses_no_retries(pool, job):
     pool.save(job)
     for cause in [Cause.LOST, Cause.HOST_FAULT, Cause.NO_ROOM, Cause.BAD_COPY] * 2:

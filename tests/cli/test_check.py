@@ -232,3 +232,8 @@ def test_nor_does_one_whose_unsound_stage_is_brief(check, step):
     start = f"{LOAD}; [ $n != 9 ] || exit 3"
     exit_code, said = check(counting(f"{step}; [ $n -lt 14 ] || sleep 1", start, until=18))
     assert (exit_code, "fails after a restore" in said) == (1, True), said
+
+
+def test_a_forgotten_monitor_is_caught(check):
+    code, text = check("sleep 500 &", "--within=32s", kind="snapshot")
+    assert code == 1 and "left sleep running" in text and 'leftovers = "kill"' in text

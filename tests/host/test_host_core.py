@@ -312,6 +312,11 @@ def test_a_failure_that_will_be_retried_uploads_nothing():
     assert host.instance.ending == Ending(Outcome(Cause.EXITED, 1))
 
 
+def test_one_for_killed_leftovers_is_not_retried_and_uploads_its_end():
+    host = Script(spec=JobSpec(("true",), retries=1)).run()
+    assert host.step(events.Stopped, Outcome.of_leftovers(0, "killed vmstat")) == "UploadEnd"
+
+
 def test_a_slow_end_is_saved_once_as_a_last_checkpoint():
     host = Script().run()
     host.step(events.Stopped, SUCCESS)

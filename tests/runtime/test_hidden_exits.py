@@ -172,3 +172,19 @@ async def test_an_end_is_not_judged_before_a_starved_listener_has_heard_of_it(st
     job = await start(f": >waiting; while [ -e waiting ]; do sleep 0.01; done; {script}", work=work)
     event = await end_beside_a_starved_listener(job.sandbox, work / "waiting")
     assert event.exit_code == 1 if "cat" in script else event == SafePoint(exited=True), event
+
+
+@pytest.mark.parametrize(
+    ("script", "is_success"),
+    [
+        ("for n in 1 2; do echo $n | {}; [ $? = 85 ] && echo later; done; :", False),
+        ("n=1; while [ $n -le 2 ]; do echo $n | {}; [ $? = 85 ]; n=$((n+1)); done", False),
+        ("until :; do :; done; echo 1 | {0}; until echo 2 | {0}; do :; done", False),
+        ("until echo 12 | {}; do :; done", False),  # sound, but it makes the same calls as those
+        ("until echo 12 | TIDEPOOL_OWN_85=1 {}; do :; done", True),
+    ],
+)
+async def test_a_new_pipe_is_another_case_unless_the_program_reads_its_state(start, script, is_success):
+    solve = "sh -c 'read n; sleep 0.3; [ -e out ] || { echo $n >out; exit 85; }'"
+    outcome = await (await start(["bash", "-c", script.format(solve)])).finish()
+    assert (outcome.is_success, "TIDEPOOL_OWN_85" in outcome.detail) == (is_success, not is_success)

@@ -126,6 +126,7 @@ async def test_it_is_saved_and_restored_while_it_works_and_the_commands_code_is_
     start, monkeypatch, work
 ):
     monkeypatch.setattr(leftovers, "GRACE_SECONDS", 1.5)
+    monkeypatch.setattr(leftovers, "IDLE_SECONDS", 1.5)
     script = "(sleep 0.1 &); (sleep 0.2; : >up; exec python3 w.py) & exit 20"
     job = await start(script, inputs={"w.py": WORKERS[work].encode()}, success_codes=(20,))
     await job.until((job.work / "up").exists)
@@ -143,18 +144,37 @@ async def test_it_is_not_saved_once_the_command_has_failed(start, monkeypatch):
 
 async def test_snapshots_do_not_make_an_idle_one_look_busy(start, monkeypatch):
     monkeypatch.setattr(leftovers, "GRACE_SECONDS", 2.0)
+    monkeypatch.setattr(leftovers, "IDLE_SECONDS", 2.0)
     job = await start("sleep 500 &")
     outcome = (await asyncio.wait_for(job.finish(0.4, 1), 100)).outcome
-    assert outcome.is_success and outcome.detail.startswith("killed sleep, idle") and job.saves
+    assert outcome.is_of_leftovers and outcome.detail.startswith("killed sleep") and job.saves
 
 
 @KILLED
-async def test_it_is_then_killed_and_named(start, monkeypatch, script, code):
-    monkeypatch.setattr(leftovers, "GRACE_SECONDS", 1.0)
-    monkeypatch.setattr(leftovers, "FILTER_SECONDS", 0.0)
+async def test_one_that_has_to_be_killed_fails_the_job(start, monkeypatch, script):
+    monkeypatch.setattr(leftovers, "GRACE_SECONDS", 0.5)
+    monkeypatch.setattr(leftovers, "IDLE_SECONDS", 1.0)
     outcome = (await (await start(script)).finish()).outcome
-    assert (outcome.cause, outcome.exit_code) == (Cause.EXITED, code)
-    assert outcome.detail.startswith(("killed sleep", "killed yes"))
+    assert outcome.is_of_leftovers and outcome.detail.startswith("killed sleep")
+
+
+@pytest.mark.parametrize(
+    ("script", "rule", "is_success"),
+    [
+        ("sleep 500 &", None, False),
+        ("setsid sleep 500 >&- 2>&- &", None, True),
+        ("sleep 500 &", "kill", True),
+    ],
+)
+async def test_a_restore_changes_no_verdict_on_one(start, monkeypatch, script, rule, is_success):
+    monkeypatch.setattr(leftovers, "GRACE_SECONDS", 0.5)
+    monkeypatch.setattr(leftovers, "IDLE_SECONDS", 1.0)
+    job = await start(f"{script} {MOVE}", leftovers=rule)
+    await job.at_move()
+    await job.restore(await job.save())
+    job.go_on()
+    outcome = (await job.finish()).outcome
+    assert (outcome.is_success, outcome.detail[:12]) == (is_success, "killed sleep")
 
 
 @pytest.mark.parametrize(
@@ -295,20 +315,3 @@ async def test_a_stage_may_not_build_on_a_half_done_scratch_file(start, folder):
     stage = f"sh -c 'echo >>{folder}/data; [ -e $0 ] || {{ touch $0; exit 85; }}'"
     job = await start(f"code=0; for each in a b; do {stage} $each || code=$?; done; exit $code")
     assert (await job.finish()).outcome.exit_code == 1
-
-
-async def test_a_restore_remembers_that_a_helper_only_inherited_its_input(start, monkeypatch):
-    monkeypatch.setattr(leftovers, "GRACE_SECONDS", 1.0)
-    monkeypatch.setattr(leftovers, "FILTER_SECONDS", 0.0)
-    setup = b"import subprocess, time; subprocess.Popen('sleep 500; :', shell=True); time.sleep(3)"
-    job = await start("seq 100 | python3 s.py; : >up; sleep 3", inputs={"s.py": setup})
-    await job.until((job.work / "up").exists)
-    assert (await job.finish(0.2, 2)).outcome.is_success
-    assert job.saves, job.declines
-
-
-async def test_the_ended_command_does_not_keep_a_stray_monitor_going(start, monkeypatch):
-    for name, seconds in (("GRACE", 3.0), ("POLLING", 4.0), ("TRICKLE", 8.0)):
-        monkeypatch.setattr(leftovers, f"{name}_SECONDS", seconds)
-    job = await start("while :; do date >>log; sleep 0.4; done & sleep 0.1; echo done")
-    assert (await job.finish()).outcome.is_success

@@ -200,7 +200,7 @@ async def test_software_is_found_wherever_it_was_made(prepare, tmp_path):
 
 async def test_a_job_written_for_the_process_runtime_runs_unchanged(prepare):
     script = """
-        [ -e once ] || { touch once; echo first; sleep 1000 & exit 85; }
+        [ -e once ] || { touch once; echo first; sleep 3 & exit 85; }
         printf x >&$TIDEPOOL_FD; read _ <&$TIDEPOOL_FD
         python3 -c 'from tidepool import guest; guest.safe_point(); print(guest.due())'
         echo $TIDEPOOL_JOB $TIDEPOOL_TASK $SEED $(id -un) $(pwd) $(nproc) $(ls /sys/class/net)

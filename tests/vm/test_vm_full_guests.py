@@ -97,10 +97,3 @@ async def test_a_guest_waits_while_its_output_cannot_leave(prepare):
     ending.cancel()
     await asyncio.wait([ending])
     assert MIB < max(sizes) < 150 * MIB
-
-
-async def test_a_guests_helper_that_only_inherited_its_input_fails_no_job(prepare, monkeypatch):
-    read, brief = own_files.read, (b"30.0\nFILTER_SECONDS = 600.0", b"6.0\nFILTER_SECONDS = 0.0")
-    monkeypatch.setattr(own_files, "read", lambda *where: read(*where).replace(*brief))
-    setup = "import subprocess, time; subprocess.Popen('sleep 500; :', shell=True); time.sleep(4)"
-    assert (await finish(await prepare(("sh", "-c", 'seq 100 | python3 -c "$0"', setup)))).is_success

@@ -6,6 +6,8 @@ import time
 from dataclasses import replace
 
 from tests.vm.test_vm_endings import RUNTIME, finish, prepare, pytestmark  # noqa: F401
+from tidepool.drivers.sandbox import own_files
+from tidepool.drivers.sandbox.leftovers import Awaited
 from tidepool.model.job import Cause, Outcome
 
 # ruff: noqa: F811
@@ -21,7 +23,7 @@ async def test_a_filter_finishes_after_the_command(prepare):
 
 async def test_filters_finish_before_each_new_start_and_leftovers_are_killed(prepare):
     launch = await prepare(
-        ("bash", "-c", f"exec > >(sort | xz >>sorted.xz); {STEP} || exit; sleep 1000 >&- &")
+        ("bash", "-c", f"exec > >(sort | xz >>sorted.xz); {STEP} || exit; setsid sleep 1000 >&- 2>&- &")
     )
     outcome = await finish(launch)
     assert outcome.is_success and outcome.detail.startswith("killed sleep")
@@ -38,12 +40,26 @@ async def test_a_log_that_is_appended_to_goes_on_after_exit_85(prepare):
 
 
 async def test_the_host_hears_of_the_commands_end_while_a_leftover_is_waited_for(prepare):
-    heard = []
+    heard, awaited = [], []
     launch = await prepare(("sh", "-c", "sleep 25 &"))
-    assert (await finish(replace(launch, on_last_work=lambda: heard.append(time.monotonic())))).is_success
+    launch = replace(launch, on_last_work=lambda: heard.append(time.monotonic()), on_waiting=awaited.append)
+    assert (await finish(launch)).is_success
+    assert Awaited("sleep", is_stuck=True) in awaited
     assert time.monotonic() - heard[-1] > 5
 
 
 async def test_a_leftover_is_named_after_a_success_by_another_code(prepare):
-    outcome = await finish(await prepare("sleep 1000 >&- 2>&- & exit 3", success_codes=(0, 3)))
+    outcome = await finish(
+        await prepare("sleep 1000 & sleep 1; exit 3", success_codes=(0, 3), leftovers="kill")
+    )
     assert outcome.is_success and outcome.own_code == 3 and outcome.detail.startswith("killed sleep")
+
+
+async def test_a_leftover_that_has_to_be_killed_fails_the_job(prepare, monkeypatch):
+    read = own_files.read
+    monkeypatch.setattr(own_files, "read", lambda *name: read(*name).replace(b"= 3600.0", b"= 3.0"))
+    launch = await prepare("echo 1 >result; sleep 1000 &")
+    outcome = await finish(launch)
+    assert (outcome.is_of_leftovers, outcome.shown_code, outcome.detail[:12]) == (True, 0, "killed sleep")
+    async with RUNTIME.job_files(launch) as files:
+        assert (files / "result").read_text() == "1\n"

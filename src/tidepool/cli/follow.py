@@ -116,7 +116,7 @@ def _jobs_of(client: Client, view: JobView, state: JobState | None, *, to_come: 
 
 def _trouble(view: JobView) -> str:
     """Why waiting may not be enough. It is empty if nothing is held, stranded or unprotected."""
-    if view.reason_code == Reason.SNAPSHOT_DECLINED:
+    if view.reason_code in (Reason.SNAPSHOT_DECLINED, Reason.WAITING_FOR_PROCESSES):
         return f"{view.id}: {view.reason.rstrip('.')}. Still waiting."
     counts = view.counts or {view.state: 1}
     stuck = [state for state in STUCK if counts.get(state)]

@@ -21,6 +21,7 @@ from pathlib import Path
 from typing import Protocol
 
 from tidepool.checkpoint.virtual_files import Extract, Pieces, VirtualFile
+from tidepool.drivers.sandbox.leftovers import Awaited
 from tidepool.drivers.sandbox.looks import LookFolder
 from tidepool.model.ids import JobId
 from tidepool.model.job import Outcome
@@ -80,6 +81,7 @@ class Launch:
     gives_way: bool = True  # it runs at the lowest priority, as a guest on someone's machine must
     may_print: Callable[[], bool] = lambda: True  # asked on any thread. If not, its pipes fill and it waits.
     on_last_work: Callable[[], object] = int  # the command has ended, or what it left has worked since
+    on_waiting: Callable[[Awaited], object] = bool  # for what outlives the command, at each change
     carried: VirtualFile | None = (
         None  # what the snapshot in `directory` has beside it, until the first event
     )

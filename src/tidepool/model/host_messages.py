@@ -61,6 +61,7 @@ class InstanceReport(Struct, frozen=True):
     is_restoring: bool = False  # its processes are still being made from a snapshot
     stopped_seconds: float = 0.0  # since `ran_seconds` came to a stand
     cramped_captures: int = 0  # snapshots that found no room. A host of 0.5.0 counts none.
+    awaited: str = ""  # names the processes that have outlived its command
 
 
 class Holding(Message, frozen=True):

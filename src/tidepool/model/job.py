@@ -142,7 +142,17 @@ class Outcome(Struct, frozen=True):
     signal_after: float = 0.0  # for the job's record
     footprint: int = 0  # for its record, if its directory is to move into memory or has outgrown it
     own_code: int | None = None  # the job's, if its `success_codes` have turned that into `exit_code` 0 or 1
-    detail_code: str = ""  # see `HostReason`
+    detail_code: str = ""  # see `HostReason`, and `of_leftovers`
+
+    @staticmethod
+    def of_leftovers(code: int, note: str) -> "Outcome":
+        """The command ended well, with that code, but processes that it left had to be killed."""
+        return Outcome(Cause.EXITED, 1, note, own_code=code, detail_code=Reason.LEFTOVERS_KILLED)
+
+    @property
+    def is_of_leftovers(self) -> bool:
+        """No retry and no other host would end differently."""
+        return self.detail_code == Reason.LEFTOVERS_KILLED
 
     @property
     def is_failed_start(self) -> bool:

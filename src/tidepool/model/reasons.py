@@ -36,6 +36,10 @@ class Reason(StrEnum):
     SAVES_SLOWED = "saves_slowed"
     SAVE_WAITS_FOR_LINK = "save_waits_for_link"
     SAVING_BEFORE_HOLD = "saving_before_hold"
+    WAITING_FOR_PROCESSES = "waiting_for_processes"  # that have outlived its command
+
+    # Failed
+    LEFTOVERS_KILLED = "leftovers_killed"
 
     # Its runner is lost
     CAMPUS_CUT_OFF = "campus_cut_off"

@@ -1,72 +1,127 @@
 """A job ends when all of its processes have. If the host must kill one, the job does not succeed.
 
-Only a daemon is excused: it has left the command's session and its output, and so says that nobody awaits it.
+Only a daemon is excused: it has left the command's session and closed its output, so nobody awaits it.
+See journal/all-processes-end.md.
 """
 
+import errno
 import os
 import threading
 import time
 from collections.abc import Callable
 from dataclasses import dataclass
 
-from tidepool import process_tree
+from tidepool import linux, process_tree
 
 GRACE_SECONDS = 30.0  # for idle daemons, and for all that a failed command leaves
-TRICKLE_SECONDS = 3600.0  # for any other process that hardly computes
+IDLE_SECONDS = 3600.0  # for any other process that hardly computes
 IDLE_SHARE = 0.05  # of a core
+RENAMING_SECONDS = 60.0  # between two lists of what is awaited, as each is a write to the ledger
 LONGEST_GAP_SECONDS = 0.1
 LONGEST_STEP_SECONDS = 1.0  # beyond that we were paused, and perhaps the job too
 MOST_NAMED = 5
+ADVICE = 'Have the script `wait` for what it starts or `kill` that, or set leftovers = "kill"'
 
 
 @dataclass(frozen=True)
 class Leftovers:
-    note: str = ""  # which names them
-    is_output_cut: bool = False  # so the job cannot count as finished
+    """The processes that are to be killed after a command's end."""
 
-    @staticmethod
-    def after_grace(
-        pids: Callable[[], list[int]],
-        stopped: threading.Event,
-        has_failed: bool,
-        session: int,
-        is_held: Callable[[], bool],
-        on_work: Callable[[], object] = int,
-    ) -> "Leftovers":
-        """Blocks. `session` is the command's. No time counts while the host holds them up."""
+    note: str = ""  # names them
+    fails_job: bool = False
+
+
+@dataclass(frozen=True)
+class Awaited:
+    """The processes that keep a job going after its command's end."""
+
+    names: str = ""
+    is_stuck: bool = False  # they hardly compute, and the job will fail unless they end
+
+
+@dataclass(frozen=True)
+class Wait:
+    """For the processes that have outlived a command."""
+
+    pids: Callable[[], list[int]]
+    session: int  # the command's, as the job sees it
+    stopped: threading.Event
+    is_held: Callable[[], bool]  # by the host, and then no time counts
+    on_work: Callable[[], object]
+    on_waiting: Callable[[Awaited], object]
+
+    def finish(self, has_failed: bool, kills: bool) -> Leftovers:
+        """Blocks until none is left, or the rest should be killed. `kills` is for `leftovers = "kill"`."""
+        if kills:
+            return _excused(self.pids())
+        try:
+            return self._wait(has_failed)
+        finally:
+            self.on_waiting(Awaited())
+
+    def _wait(self, has_failed: bool) -> Leftovers:
         activity, gap, looked_at = _Activity(), 0.001, time.monotonic()
-        waited = computed_at = 0.0
-        while left := pids() or pids():  # one pass can miss an orphan on its way to a new parent
+        waited = computed_at = named_at = 0.0
+        told = Awaited()
+        while left := self.pids() or self.pids():  # one pass can miss an orphan on its way to a new parent
             before, looked_at = looked_at, time.monotonic()
-            if not is_held():
+            if not self.is_held():
                 waited += min(looked_at - before, LONGEST_STEP_SECONDS)
-                if not has_failed and activity.has_computed(left, waited):
-                    computed_at = waited
-                    on_work()
+                if (has_computed := activity.has_computed(left, waited)) is not None:
+                    if has_computed and not has_failed:
+                        computed_at = waited
+                        self.on_work()
+                    if not (names := told.names) or waited >= named_at + RENAMING_SECONDS:
+                        names, named_at = _names(left), waited
+                    is_stuck = not (has_computed or has_failed or self._are_daemons(left))
+                    if told != Awaited(names, is_stuck):
+                        self.on_waiting(told := Awaited(names, is_stuck))
             idle = waited - computed_at
-            if idle >= GRACE_SECONDS and (has_failed or all(_is_daemon(pid, session) for pid in left)):
-                return Leftovers(_note(left, f"idle for {idle:.0f} s"))
-            if idle >= TRICKLE_SECONDS or stopped.is_set():
-                return Leftovers(_note(left, f"still there {waited:.0f} s"), is_output_cut=True)
-            stopped.wait(gap := min(1.5 * gap, LONGEST_GAP_SECONDS, GRACE_SECONDS / 30))
+            # They are listed again, as one that has just forked and ended would pass for a daemon.
+            if idle >= GRACE_SECONDS and (has_failed or (self._are_daemons(left) and self.pids() == left)):
+                return _excused(left)
+            if idle >= IDLE_SECONDS or self.stopped.is_set():
+                note = f"killed {_names(left) or 'a process'}, which had hardly computed for {idle:.0f} s"
+                return Leftovers(f"{note}. {ADVICE}", fails_job=True)
+            self.stopped.wait(gap := min(1.5 * gap, LONGEST_GAP_SECONDS, GRACE_SECONDS / 30))
         return Leftovers()
+
+    def _are_daemons(self, pids: list[int]) -> bool:
+        return all(_is_daemon(pid, self.session) for pid in pids)
+
+
+def _excused(pids: list[int]) -> Leftovers:
+    return Leftovers(f"killed {names}, which outlived the command" if (names := _names(pids)) else "")
 
 
 def _is_daemon(pid: int, session: int) -> bool:
-    folder = f"/proc/{process_tree.living_thread(pid)}"
-    status = process_tree.read_fields(f"{folder}/status")
+    thread = process_tree.living_thread(pid)
+    status = process_tree.read_fields(f"/proc/{thread}/status")
     if status.get("State", "Z")[0] == "Z":
         return True
-    return int(status["NSsid"].split()[-1]) != session and not any(
-        _leads_somewhere(f"{folder}/fd/{number}") for number in (1, 2)
-    )
-
-
-def _leads_somewhere(link: str) -> bool:
     try:
-        return os.readlink(link) != os.devnull
-    except OSError:  # it is closed, or the process is undumpable, as agents of keys are
+        return int(status["NSsid"].split()[-1]) != session and all(
+            _is_silent(thread, each) for each in (1, 2)
+        )
+    except OSError:
         return False
+
+
+def _is_silent(pid: int, descriptor: int) -> bool:
+    """Whether that descriptor is closed, or is /dev/null."""
+    try:
+        found = os.stat(f"/proc/{pid}/fd/{descriptor}")
+    except FileNotFoundError:
+        return True
+    except PermissionError:  # the process is undumpable, as agents of keys are
+        with open(linux.pidfd_open(pid), "rb", buffering=0) as process:
+            try:
+                copy = linux.pidfd_getfd(process.fileno(), descriptor)
+            except OSError as error:
+                return error.errno == errno.EBADF
+        found = os.fstat(copy)
+        os.close(copy)
+    return found.st_rdev == os.stat(os.devnull).st_rdev
 
 
 class _Activity:
@@ -75,11 +130,12 @@ class _Activity:
         self._used: dict[int, float] = {}  # by each process, at its start
         self._is_restless = True  # some thread was runnable at each look, though the owner may leave no CPU
 
-    def has_computed(self, pids: list[int], now: float) -> bool:
+    def has_computed(self, pids: list[int], now: float) -> "bool | None":
+        """In the stretch that ends now. None in the middle of one."""
         states = (each["State"][0] for pid in pids for each in process_tree.thread_statuses(pid))
         self._is_restless &= any(state in "RD" for state in states)
         if (seconds := now - self._since) < GRACE_SECONDS / 6:
-            return False
+            return None
         used = {pid: process_tree.cpu_seconds(pid) for pid in pids}
         spent = sum(max(used[pid] - self._used.get(pid, used[pid] * (not self._since)), 0) for pid in used)
         has_computed = self._is_restless or spent / IDLE_SHARE > seconds
@@ -87,10 +143,8 @@ class _Activity:
         return has_computed
 
 
-def _note(pids: list[int], state: str) -> str:
+def _names(pids: list[int]) -> str:
     statuses = (process_tree.read_fields(f"/proc/{process_tree.living_thread(pid)}/status") for pid in pids)
     names = sorted({each["Name"] for each in statuses if each and each["State"][0] != "Z"})
-    return (
-        f"killed {', '.join(names[:MOST_NAMED]) or 'a process'}, {state} after the command had ended. "
-        "Have it `wait` for what it starts, or `kill` that"
-    )
+    more = f" and {len(names) - MOST_NAMED} more" if len(names) > MOST_NAMED else ""
+    return ", ".join(names[:MOST_NAMED]) + more

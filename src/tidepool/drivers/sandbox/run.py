@@ -19,10 +19,10 @@ from tidepool.drivers.sandbox.cgroups import JobCgroup
 from tidepool.drivers.sandbox.guards import usage
 from tidepool.drivers.sandbox.guards.host_disk import NO_ROOM
 from tidepool.drivers.sandbox.guards.signal_watch import UNWATCHED, SignalWatch
-from tidepool.drivers.sandbox.leftovers import Leftovers
+from tidepool.drivers.sandbox.leftovers import Leftovers, Wait
 from tidepool.drivers.sandbox.log_tails import MOST_LOGS
 from tidepool.model.job import Cause, Outcome
-from tidepool.model.spec import CHECKPOINT_EXIT_CODE
+from tidepool.model.spec import CHECKPOINT_EXIT_CODE, KILL
 from tidepool.tasks import in_thread
 
 START_SECONDS = 120.0
@@ -179,16 +179,15 @@ class Run(ABC):
         loop, launch = asyncio.get_running_loop(), self._launch
         has_failed = self._code != CHECKPOINT_EXIT_CODE and not self._is_success(self._code)
         thread = ThreadPoolExecutor(1)  # it may take hours, and the loop has only a few
-        waiting = loop.run_in_executor(
-            thread,
-            Leftovers.after_grace,
+        wait = Wait(
             self._left,
-            self._killed,
-            has_failed,
             self.SESSION,
+            self._killed,
             lambda: self._is_held or not launch.may_print(),
             lambda: loop.call_soon_threadsafe(launch.on_last_work),
+            lambda awaited: loop.call_soon_threadsafe(launch.on_waiting, awaited),
         )
+        waiting = loop.run_in_executor(thread, wait.finish, has_failed, launch.spec.leftovers == KILL)
         thread.shutdown(wait=False)
         report = asyncio.create_task(self._next_report())  # others come first, as the job is still saved
         try:
@@ -256,8 +255,8 @@ class Run(ABC):
         if kind == "ended" and (disturbance := self.disturbance()):
             return disturbance
         would_succeed = kind == "ended" and self._is_success(int(detail))
-        if self.leftovers.is_output_cut and (would_succeed or report == f"ended {CHECKPOINT_EXIT_CODE}"):
-            return Outcome(Cause.EXITED, 1, self.leftovers.note)
+        if self.leftovers.fails_job and (would_succeed or report == f"ended {CHECKPOINT_EXIT_CODE}"):
+            return Outcome.of_leftovers(int(detail), self.leftovers.note)
         if would_succeed and self.objection:
             return Outcome(Cause.EXITED, 1, self.objection)
         if kind == "ended":

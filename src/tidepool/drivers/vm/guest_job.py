@@ -12,7 +12,6 @@ import threading
 import time
 from collections.abc import Callable
 from contextlib import suppress
-from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -20,7 +19,7 @@ from tidepool import process_tree
 from tidepool.drivers.sandbox.init import seccomp
 from tidepool.drivers.sandbox.init.allocations import Allocations
 from tidepool.drivers.sandbox.init.exits import RESTART_CODE, Exits
-from tidepool.drivers.sandbox.leftovers import Leftovers
+from tidepool.drivers.sandbox.leftovers import Leftovers, Wait
 from tidepool.drivers.sandbox.log_tails import Tails
 from tidepool.drivers.vm import guest_links
 from tidepool.drivers.vm.guest_drive import JOB_USER, Drive
@@ -134,6 +133,7 @@ class Job:
         self.processes = processes
         self._command, self._stdout, self._stderr = order["command"], stdout, stderr
         self._success_codes = order.get("success_codes") or [0]
+        self._kills_leftovers = order.get("leftovers") == "kill"
         self._environment = order["environment"]
         self._exits = Exits()
         self._tails = Tails(Path(WORK), order["results"])
@@ -182,18 +182,19 @@ class Job:
         on_work()
         if len(self.processes.pids()) == 1:
             return Leftovers()
-        found = [Leftovers("the guest could not tell whether its processes had finished", is_output_cut=True)]
+        found = [Leftovers("the guest could not tell whether its processes had finished", fails_job=True)]
         stopped = threading.Event()
         has_failed = code not in (*self._success_codes, RESTART_CODE)
-        wait = partial(
-            Leftovers.after_grace,
+        wait = Wait(
             lambda: self.processes.pids()[1:],
-            stopped,
-            has_failed,
             session,
+            stopped,
+            self._is_output_held,
+            on_work,
+            lambda awaited: self._tell(["waiting", awaited.names, awaited.is_stuck]),
         )
         waiter = threading.Thread(
-            target=lambda: found.append(wait(self._is_output_held, on_work)), daemon=True
+            target=lambda: found.append(wait.finish(has_failed, self._kills_leftovers)), daemon=True
         )
         waiter.start()
         try:
@@ -206,8 +207,11 @@ class Job:
         """For `Launch.on_last_work`."""
         if (now := time.monotonic()) >= self._told_at + TELL_SECONDS:
             self._told_at = now
-            self._report(["worked", round(now)])
-            self._drive.tell_again()
+            self._tell(["worked", round(now)])
+
+    def _tell(self, news: News) -> None:
+        self._report(news)
+        self._drive.tell_again()  # as the host reads only the latest news
 
     def _is_output_held(self) -> bool:
         return len(select.select([], [self._stdout, self._stderr], [], 0)[1]) < 2
@@ -215,8 +219,8 @@ class Job:
     def _judge(self, code: int, leftovers: Leftovers) -> News:
         if code not in (*self._success_codes, RESTART_CODE):
             return ["exited", code]
-        if leftovers.is_output_cut:
-            return ["left_off", leftovers.note]
+        if leftovers.fails_job:
+            return ["left_running", code, leftovers.note]
         if code == RESTART_CODE:
             self._tails.note(list(self._logs), has_exited=True)
             return ["exited", code]

@@ -278,6 +278,8 @@ def guests_ending(news: "dict[str, list[Any]]") -> "Ending | None":
         return "cannot_start", 127, particulars[0]
     if kind == "left_off":
         return "exited", 1, particulars[0]
+    if kind == "left_running":
+        return "left_running", particulars[0], particulars[1]
     if kind == "out_of_memory":
         return out_of_memory("exited")
     if kind != "exited":

@@ -80,6 +80,7 @@ class VmRuntime:
             launch.directory,
             launch.on_last_work,
             launch.spec.success_codes,
+            launch.on_waiting,
         )
 
     async def _salvage(self, launch: Launch) -> None:

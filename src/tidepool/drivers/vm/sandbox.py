@@ -13,6 +13,7 @@ import msgspec
 from tidepool.drivers.interface import Launch, OutputPositions, SafePoint, Sandbox
 from tidepool.drivers.sandbox import bubblewrap, own_files
 from tidepool.drivers.sandbox.emptied_logs import patterns_of
+from tidepool.drivers.sandbox.leftovers import Awaited
 from tidepool.drivers.sandbox.life import naming_the_killed
 from tidepool.drivers.vm import guest_files, qemu
 from tidepool.model.flavours import QEMU_MEMORY_BYTES, Flavour
@@ -39,21 +40,25 @@ class VmSandbox:
         directory: Path,
         on_last_work: Callable[[], object] = int,
         success_codes: tuple[int, ...] = (),
+        on_waiting: Callable[[Awaited], object] = bool,
     ) -> None:
         self._success_codes = success_codes
+        self._on_waiting = on_waiting
         self._monitor = monitor
         self._directory = directory
         self._following = asyncio.create_task(self._follow_last_work(on_last_work))
 
     async def _follow_last_work(self, tell: Callable[[], object]) -> None:
         """The image is the user's, so a guest that says that it has ended is believed only for a while."""
-        latest, looks = b"", 0
+        latest, looks, awaited = b"", 0, Awaited()
         while True:
             await asyncio.sleep(LOOK_SECONDS)
             before, latest = latest, await asyncio.to_thread(_last_work, self._directory) or latest
             looks = looks + bool(latest) if latest == before else 0
             if latest != before or looks * LOOK_SECONDS > LONGEST_END_SECONDS:
                 tell()
+            if (news := await asyncio.to_thread(_awaited, self._directory)) and news != awaited:
+                self._on_waiting(awaited := news)
 
     async def next_event(self) -> SafePoint | Outcome:
         event = await self._monitor.next_event()
@@ -103,6 +108,7 @@ def monitors_launch(launch: Launch, salvage: bool = False, command: list[str] | 
     guests_order = {
         "command": launch.spec.command,
         "success_codes": launch.spec.success_codes,
+        "leftovers": launch.spec.leftovers,
         "environment": _guests_environment(launch),
         "results": patterns_of(launch.spec.results),
         "declares_results": bool(launch.spec.results),
@@ -126,6 +132,7 @@ def monitors_launch(launch: Launch, salvage: bool = False, command: list[str] | 
         control_files=control,
         devices=_devices(flavour),
         on_last_work=int,
+        on_waiting=bool,
     )
 
 
@@ -144,6 +151,13 @@ def _devices(flavour: Flavour) -> tuple[Path, ...]:
 
 def _last_work(directory: Path) -> bytes:
     return b"".join(re.findall(rb'\["worked", \d+]', _latest_news(directory))[-1:])
+
+
+def _awaited(directory: Path) -> Awaited | None:
+    with suppress(msgspec.DecodeError, UnicodeDecodeError):
+        for line in re.findall(rb'\["waiting", .*]', _latest_news(directory))[-1:]:
+            return Awaited(*msgspec.json.decode(line, type=tuple[str, str, bool])[1:])
+    return None
 
 
 def _killed_note(directory: Path) -> str:
@@ -169,7 +183,9 @@ def _read_ending(directory: Path) -> Outcome | None:
             text = os.read(descriptor, MAX_ENDING_BYTES)
         finally:
             os.close(descriptor)
-        cause, code, detail = msgspec.json.decode(text, type=tuple[Cause, int | None, str])
-        if cause in _MONITORS_CAUSES and (cause is not Cause.EXITED or code in range(256)):
-            return Outcome(cause, code if code in range(256) else None, detail)
+        cause, code, detail = msgspec.json.decode(text, type=tuple[str, int | None, str])
+        if cause == "left_running" and code is not None and code in range(256):
+            return Outcome.of_leftovers(code, detail)
+        if cause in _MONITORS_CAUSES and (cause != Cause.EXITED or code in range(256)):
+            return Outcome(Cause(cause), code if code in range(256) else None, detail)
     return None

@@ -58,6 +58,12 @@ class WentOn(InstanceEvent, frozen=True):
     """After `Stood`."""
 
 
+class Awaits(InstanceEvent, frozen=True):
+    """Its command has ended, and these processes have not."""
+
+    names: str
+
+
 class RewritesMuch(InstanceEvent, frozen=True):
     """Its directory is on the disk, and would be better in memory."""
 
@@ -213,6 +219,7 @@ Progress: TypeAlias = (
     | OutputPiledUp
     | Stood
     | WentOn
+    | Awaits
     | RewritesMuch
     | MemoryUnused
     | DiskUsed

@@ -5,6 +5,7 @@ from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 
 from tidepool import process_tree
+from tidepool.drivers.sandbox.leftovers import Awaited
 from tidepool.host.core import events
 from tidepool.host.instance.workplace import Workplace
 from tidepool.tasks import in_thread
@@ -23,6 +24,10 @@ class Waits:
         self._end("printing")
         self._causes.add("end")
         self._place.services.tell(events.Stood(self._place.job, self._place.ticket))
+
+    def note_awaited(self, awaited: Awaited) -> None:
+        """As `Launch.on_waiting`."""
+        self._place.services.tell(events.Awaits(self._place.job, self._place.ticket, awaited.names))
 
     def note_end(self) -> None:
         self._begin("end")

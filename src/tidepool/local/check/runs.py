@@ -19,6 +19,7 @@ from tidepool.checkpoint.store import CopyStore
 from tidepool.checkpoint.tree import remove_tree
 from tidepool.drivers.interface import Declined, Launch, OutputPositions, Runtime, SafePoint, Sandbox
 from tidepool.drivers.sandbox.guards.host_disk import HostDisk
+from tidepool.drivers.sandbox.leftovers import Awaited
 from tidepool.drivers.sandbox.shown import is_given
 from tidepool.drivers.sandbox.software_links import laid_entries, lay_links
 from tidepool.drivers.snapshot.plan import make_state
@@ -91,6 +92,7 @@ class Run:
     has_tried_logs: bool = False  # it got far enough for `begun_again` to be whole
     lost_ends: list[End] = field(default_factory=list)  # successes after a save, which a pool would keep
     declined: str = ""  # why its latest safe point was, if it was
+    awaited: Awaited = field(default_factory=Awaited)  # the latest that had outlived its command
 
     @property
     def stdout(self) -> Path:
@@ -107,6 +109,7 @@ class Runner:
     def __init__(self, subject: Subject, folder: Path) -> None:
         self._subject = subject
         self._run = Run(folder)
+        self._is_killed = False
         self._directory = folder / "state"
         self._given: list[Entry] = []
         self._point = SafePoint()
@@ -229,7 +232,12 @@ class Runner:
             else most_room(subject.spec.needs, subject.spec),
             gives_way=False,  # its time is short, and whoever asked for it is waiting
             carried=self._pinned,
+            on_waiting=self._note_awaited,
         )
+
+    def _note_awaited(self, awaited: Awaited) -> None:
+        if not self._is_killed:
+            self._run.awaited = awaited
 
     @asynccontextmanager
     async def _tracking(self, store: CopyStore) -> AsyncIterator[Tracker]:
@@ -242,7 +250,7 @@ class Runner:
     @asynccontextmanager
     async def _instance(self) -> AsyncIterator[Sandbox]:
         run, self._began = self._run, time.monotonic()
-        run.outcome = None
+        run.outcome, self._is_killed = None, False
         for output in (run.stdout, run.stderr):
             output.touch()
         launch = self._launch()
@@ -255,6 +263,7 @@ class Runner:
             sandbox.set_wanted(True)  # so that every offer is counted
             yield sandbox
         finally:
+            self._is_killed = True
             timing.cancel()
             run.seconds = time.monotonic() - self._began
             run.all_seconds += run.seconds

@@ -9,6 +9,7 @@ from itertools import pairwise
 from pathlib import PurePath
 from typing import NamedTuple
 
+from tidepool.drivers.sandbox.leftovers import ADVICE, IDLE_SECONDS
 from tidepool.files.bundle import shown
 from tidepool.local.check.comparison import Comparison, Lines
 from tidepool.local.check.runs import MOST_RESTORES, End, Run
@@ -42,6 +43,10 @@ def failure_of(run: Run, when: str) -> Verdict | None:
     outcome = run.outcome
     if run.missing:
         return Verdict(Answer.BROKEN, [f"The job fails {when}: no result matches {', '.join(run.missing)}."])
+    if outcome is None and run.awaited.is_stuck:
+        left = f"The job does not end {when}: its command has, but left {run.awaited.names} running."
+        fate = f"The pool kills what hardly computes for {format_duration(IDLE_SECONDS)}, and fails the job."
+        return Verdict(Answer.BROKEN, [left, fate, f"{ADVICE}."])
     if outcome is None or outcome.is_success:
         return None
     why = outcome.detail.removesuffix(".") or f"it exits with code {outcome.shown_code}"

@@ -25,6 +25,7 @@ Why: TypeAlias = tuple[str, str]
 
 LATE = 1.2  # times `checkpoint_every`
 CUT_OFF = (Reason.CAMPUS_CUT_OFF, "Its whole campus is out of touch, and keeps its jobs for now.")
+_COMMAND_ENDED = "Its command has ended, and it is waiting for"
 _AT_RISK = "Its latest work is not saved and is at risk"
 
 
@@ -58,6 +59,18 @@ def why_unsaved(
     if pace.slowed_by and asked and pace.interval > LATE * asked:
         return Reason.SAVES_SLOWED, f"Saves are later than asked, because {_limit_of(pace.slowed_by, state)}."
     return Reason.NONE, ""
+
+
+def with_awaited(why: Why, instance: InstanceReport) -> Why:
+    """Puts first what a job waits for, if its command has ended."""
+    code, words = why
+    if not instance.awaited or words.startswith(_COMMAND_ENDED):
+        return why
+    waiting = (
+        f"{_COMMAND_ENDED} {instance.awaited[:200]}. If it need not, have the script `kill` that, "
+        'or set leftovers = "kill".'
+    )
+    return code or Reason.WAITING_FOR_PROCESSES, f"{waiting} {words}".rstrip()
 
 
 def why_no_holders(job: Job, state: CampusState) -> Why:

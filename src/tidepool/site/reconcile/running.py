@@ -123,10 +123,10 @@ class Running:
             if is_at_work and not job.changing and self._saving.wants_newer(job, capture):
                 self._saving.order_next(job, placement.epoch, runner, at_once=True)
             if not has_holders:
-                state.note(job, shown, *reasons.why_no_holders(job, state))
+                state.note(job, shown, *reasons.with_awaited(reasons.why_no_holders(job, state), instance))
                 return
         elif self._saving.waits_for_repair(job, runner):
-            state.note(job, shown, *reasons.why_no_holders(job, state))
+            state.note(job, shown, *reasons.with_awaited(reasons.why_no_holders(job, state), instance))
             return
         elif is_at_work:
             self._move_or_order_save(job, placement, runner, move)
@@ -134,9 +134,8 @@ class Running:
             state.note(job, JobState.RESTORING, *reasons.resuming(runner))
             return
         link = self._saving.held_up_by(job) or self._results.held_up_by(job)
-        state.note(
-            job, shown, *reasons.why_unsaved(job, runner, None if has_ended else instance, link, state)
-        )
+        why = reasons.why_unsaved(job, runner, None if has_ended else instance, link, state)
+        state.note(job, shown, *reasons.with_awaited(why, instance))
 
     def _prove(self, job: Job, runner: Host, instance: InstanceReport) -> None:
         """Only the host's own word will do, since the report of an early end may be on its way."""

@@ -686,7 +686,7 @@ def _kind_of(outcome: Outcome, *, started: bool) -> Kind | None:
             return Kind.SET_UP
         case Cause.CANNOT_START:
             return Kind.START if started else Kind.INPUTS
-        case Cause.EXITED if outcome.exit_code == 0:
+        case Cause.EXITED if outcome.exit_code == 0 or outcome.is_of_leftovers:
             return None
         case Cause.EXITED if outcome.is_failed_start:
             return Kind.START

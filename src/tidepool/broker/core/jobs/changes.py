@@ -291,7 +291,8 @@ class Changes:
                 return self._with_end(
                     transitions.closed(record, JobState.SUCCEEDED, outcome.detail, end.ran_seconds), end
                 )
-            failed = transitions.closed(record, JobState.FAILED, reason, end.ran_seconds, code=outcome.cause)
+            code = outcome.detail_code if outcome.is_of_leftovers else outcome.cause
+            failed = transitions.closed(record, JobState.FAILED, reason, end.ran_seconds, code=code)
             return self._with_end(failed, end)
         # Work that must be done again counts twice only if the job's own failure lost it.
         counted = end.ran_seconds if verdict is Verdict.RETRY else 0.0

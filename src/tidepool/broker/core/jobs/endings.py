@@ -28,6 +28,8 @@ def judge(
     outcome = end.ending.outcome
     end_is_saved = record.saved is not None and record.saved.end is not None
     failure = Verdict.RETRY if record.failures < retries and not end_is_saved else Verdict.FAIL
+    if outcome.is_of_leftovers:
+        return Verdict.FAIL
     if end.doubted and outcome.cause in OWN_FAILURES and not end_is_saved and not outcome.is_success:
         return Verdict.BLAME_HOST
     match outcome.cause:
@@ -74,6 +76,8 @@ def remedy(outcome: Outcome, record: JobRecord) -> str:
 
 def _words(outcome: Outcome, record: JobRecord) -> str:
     match outcome.cause:
+        case Cause.EXITED if outcome.is_of_leftovers:
+            return "its command left processes running"
         case Cause.EXITED:
             return f"exited with code {outcome.shown_code}"
         case Cause.MISSING_RESULT:

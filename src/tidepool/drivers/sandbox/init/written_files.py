@@ -4,7 +4,7 @@ import os
 import time
 
 from tidepool.drivers.sandbox.init.inotify import ACCESS, NO_LINKS, OPEN, Inotify
-from tidepool.drivers.sandbox.init.procfs import live_pids, read_proc, status_of
+from tidepool.drivers.sandbox.init.procfs import live_pids, read_proc
 
 PLACES = ("/work", "/tmp", "/var/tmp", "/dev/shm")
 MAX_WATCHED = 4096  # the kernel's limit is shared with other jobs
@@ -48,7 +48,6 @@ class State:
         """While that process is held at its exit."""
         self._stdin, self._inotify = _stdin_of(pid), Inotify()
         self._is_empty = False
-        self._is_piped_again = _is_piped(pid) and _is_in_a_retry_loop(pid)
         try:  # the next case's input may have been made in the tick in which this began
             paths = _changed_since(_start_of(pid) + 2 * TICK_SECONDS) if self._stdin else []
             outputs = [os.path.realpath(f"/proc/{pid}/fd/{number}") for number in (0, 1, 2)]
@@ -60,25 +59,13 @@ class State:
             pass
 
     def has_same_input(self, pid: str) -> bool:
-        return self._is_piped_again or _stdin_of(pid) == self._stdin
+        return _stdin_of(pid) == self._stdin
 
     def was_read(self) -> bool:
         return self._is_empty or self._inotify.has_events()
 
     def __del__(self) -> None:
         self._inotify.finish()
-
-
-def _is_piped(pid: str) -> bool:
-    """A shell may keep a here-document in a deleted file."""
-    return (stdin := _target(f"/proc/{pid}/fd/0")).startswith("pipe:") or stdin.endswith(" (deleted)")
-
-
-def _is_in_a_retry_loop(pid: str) -> bool:
-    """What a pipe held is gone once it is read, so only the script can tell."""
-    from tidepool.drivers.sandbox.init.scripts import repeats_after_85  # `re` would slow every start
-
-    return repeats_after_85(status_of(pid, b"PPid"), read_proc(pid, "cmdline").split(b"\0"))
 
 
 def _stdin_of(pid: str) -> "tuple[int, ...]":
