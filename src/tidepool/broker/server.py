@@ -22,6 +22,7 @@ from tidepool.broker.health import Health
 from tidepool.broker.leadership import Leadership
 from tidepool.broker.ledger.interface import Record
 from tidepool.broker.ledger_service import LedgerService
+from tidepool.broker.notifier import keep_sending
 from tidepool.broker.recovery import Notes
 from tidepool.broker.routes import Routes
 from tidepool.broker.signer import Signer
@@ -30,6 +31,7 @@ from tidepool.broker.vault.leader_client import LocalCore
 from tidepool.broker.vault.process import VaultProcess
 from tidepool.model.errors import TidepoolError
 from tidepool.model.job import Stamp
+from tidepool.model.notices import Channel
 from tidepool.net.http import client_session, serve
 from tidepool.net.tls import visitor_context
 from tidepool.node.folder import Folder
@@ -100,6 +102,7 @@ class Broker:
                 self._ledger.run(self._forwarder.follow),
                 self._keep_in_step(),
                 self._watch_machine(),
+                *(keep_sending(self._leadership, channel) for channel in Channel),
                 self._peers.run(),
                 self._ledger.echo.run(),
                 self._ledger.mirror.keep_scrubbing(),

@@ -46,6 +46,7 @@ SECTIONS: dict[str, dict[str, tuple[str, ...]]] = {
         "upkeep": ("fleet", "drain", "undrain", "brokers"),
         "backup": ("backup",),
         "container": ("container",),
+        "notify": ("notify",),
     },
     "Your shell": {"completion": ("completion",)},
 }

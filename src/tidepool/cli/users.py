@@ -35,9 +35,10 @@ def user_settings(command: F) -> F:
 @click.command()
 @click.argument("name")
 @user_settings
+@click.option("--mail", metavar="ADDRESS", help="Where the user's `notify` messages go. Empty for none.")
 @click.option("--no-group", is_flag=True, help="Take the user out of their group.")
 def user(name: str, no_group: bool, **settings: Any) -> None:
-    """Change a user's shares, group, quota or role."""
+    """Change a user's shares, group, quota, role or mail address."""
     if no_group and settings["group"]:
         raise click.UsageError("Give --group or --no-group, and not both.")
     admin, name = connect().admin, user_name(name)
@@ -47,7 +48,8 @@ def user(name: str, no_group: bool, **settings: Any) -> None:
     now = admin.set_user(name, **settings)
     role = ("an administrator" if now.admin else "a user") + (f" in {now.group}" if now.group else "")
     shares, quota = counted(now.shares, "share"), format_size(now.quota)
-    click.echo(printable(f"{name} is {role} with {shares} and a quota of {quota}."))
+    mail = f" Mail goes to {now.mail}." if now.mail else ""
+    click.echo(printable(f"{name} is {role} with {shares} and a quota of {quota}.{mail}"))
 
 
 @click.command()

@@ -24,6 +24,7 @@ from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.fleet import CampusPlan
 from tidepool.model.ids import Address, GroupName, TokenId, UserName
 from tidepool.model.limits import MAX_PAGE, user_name
+from tidepool.model.notices import Destinations, NotifyView
 from tidepool.model.routes import (
     ContainerRequest,
     FleetRequest,
@@ -57,9 +58,21 @@ class Admin:
         shares: int | None = None,
         admin: bool | None = None,
         group: GroupName | None = None,
+        mail: str | None = None,
     ) -> UserView:
-        """Make the user, or change the settings that are given. An empty `group` is none."""
-        return self._call(routes.SET_USER, UserRequest(name, admin, shares, quota, group))
+        """Make the user, or change the settings that are given. An empty `group` or `mail` is none."""
+        return self._call(routes.SET_USER, UserRequest(name, admin, shares, quota, group, mail))
+
+    def notify(self) -> NotifyView:
+        return self._call(routes.NOTIFY, Nothing())
+
+    def set_notify(self, destinations: Destinations) -> NotifyView:
+        """Replace where the messages of `notify` go."""
+        return self._call(routes.SET_NOTIFY, destinations)
+
+    def test_notify(self, user: UserName) -> None:
+        """Send that user a message now. A failure is raised, with its cause."""
+        self._call(routes.TEST_NOTIFY, Nothing(), user, linger=routes.MAX_WAIT_SECONDS)
 
     def add_users(
         self, users: Sequence[NewUser], *, expires_in: float | None = None

@@ -86,6 +86,7 @@ class Act(StrEnum):
     POOL_FLEET = "pool.fleet"
     POOL_IMAGE = "pool.image"
     POOL_CONTAINER = "pool.container"
+    POOL_NOTIFY = "pool.notify"
     POOL_RECOVER = "pool.recover"
     # Of another user's jobs. Any change to one is "job." and the last word of its route.
     JOB_SUBMIT = "job.submit"

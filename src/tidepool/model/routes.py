@@ -25,6 +25,7 @@ from tidepool.model.fleet import CampusPlan
 from tidepool.model.ids import JOB_ID_PATTERN, CampusName, HostName, JobId, LabName
 from tidepool.model.job import JobState, Stream
 from tidepool.model.limits import MAX_PAGE
+from tidepool.model.notices import Destinations, NotifyView
 from tidepool.model.overview import Overview
 from tidepool.model.problem import Problem
 from tidepool.model.spec import Bundle, JobSpec
@@ -276,6 +277,9 @@ DEFAULT_CONTAINER = Route(
 SET_DEFAULT_CONTAINER = Route(
     "POST", "/v1/container", ContainerRequest, Nothing, "Set that container", admin=True
 )
+NOTIFY = Route("GET", "/v1/notify", Nothing, NotifyView, "Show where messages go", admin=True)
+SET_NOTIFY = Route("POST", "/v1/notify", Destinations, NotifyView, "Set where messages go", admin=True)
+TEST_NOTIFY = Route("POST", "/v1/notify/{name}", Nothing, Nothing, "Send a user a test message", admin=True)
 USERS = Route("GET", "/v1/users", Nothing, Users, "List the users", admin=True)
 SET_USER = Route("POST", "/v1/users", UserRequest, UserView, "Make or change a user", admin=True)
 ADD_USERS = Route("POST", "/v1/users/batch", NewUsersRequest, Nothing, "Add many, with tokens", admin=True)

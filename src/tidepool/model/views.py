@@ -262,6 +262,7 @@ class UserRequest(Request, frozen=True, omit_defaults=True):
     shares: int | None = None
     quota: int | None = None
     group: GroupName | None = None  # empty for none
+    mail: str | None = None  # the address for `notify`; likewise
 
 
 class UserView(Struct, frozen=True):
@@ -273,6 +274,7 @@ class UserView(Struct, frozen=True):
     tokens: int  # that have not expired
     jobs: dict[JobState, int]
     group: GroupName = ""
+    mail: str = ""
 
 
 class Role(StrEnum):

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from tidepool.broker.api import access
 from tidepool.broker.api.batches import RawBatch, submit_batch
 from tidepool.broker.api.call import Call
+from tidepool.broker.api.notify import send_test
 from tidepool.broker.api.rows import table_of, with_rows
 from tidepool.broker.core import BrokerCore
 from tidepool.broker.core.jobs.control import Control
@@ -272,6 +273,9 @@ _step(routes.DEFAULT_IMAGE, lambda core, *_: DefaultImage(core.storage.default_i
 _step(routes.SET_DEFAULT_IMAGE, _set_default_image)
 _step(routes.DEFAULT_CONTAINER, lambda core, *_: DefaultContainer(core.storage.default_container))
 _step(routes.SET_DEFAULT_CONTAINER, _set_default_container)
+_step(routes.NOTIFY, lambda core, *_: core.notices.view())
+_step(routes.SET_NOTIFY, lambda core, _, __, request: core.notices.set_destinations(request))
+_serve(routes.TEST_NOTIFY, send_test)
 _step(routes.USERS, lambda core, *_: Users(core.reports.users()))
 _step(routes.SET_USER, access.set_user)
 _step(routes.ADD_USERS, access.add_users)

@@ -19,6 +19,7 @@ from tidepool.broker.core.jobs.dependencies import Dependencies
 from tidepool.broker.core.jobs.editing import Editor
 from tidepool.broker.core.jobs.exports import Exports
 from tidepool.broker.core.jobs.history import Histories
+from tidepool.broker.core.jobs.notices import Notices
 from tidepool.broker.core.jobs.records import Jobs
 from tidepool.broker.core.outbox import Batch, Outbox
 from tidepool.broker.core.placement.assignments import Assignments
@@ -96,8 +97,9 @@ class BrokerCore:
         self._assignments = assignments
         self.storage = storage
         dependencies = self.dependencies = Dependencies(outbox, jobs)
+        notices = self.notices = Notices(snapshot, outbox, audit, accounts, jobs, clock)
         self.admission = Admission(
-            outbox, jobs, queue, accounts, directory, storage, exports, dependencies, clock, settings
+            outbox, jobs, queue, accounts, directory, storage, exports, dependencies, notices, clock, settings
         )
         self.control = Control(
             outbox, jobs, histories, directory, storage, exports, dependencies, assignments
@@ -218,6 +220,7 @@ class BrokerCore:
             self._do("expiring checkpoints", self.exports.expire)
             self._do("counting usage", self.meter.tick)
             self._do("purging removed jobs", self._jobs.purge)
+            self._do("noting messages", self.notices.review)
             self._do("packing finished jobs", self._jobs.pack)
 
     def _do(self, chore: str, work: Callable[[], object]) -> None:
@@ -230,6 +233,7 @@ class BrokerCore:
         """Dispatches what can be, and returns all that has been decided since the last call."""
         if not self.halted:
             self._do("reviewing dependencies", self.dependencies.review)
+            self._do("noting messages", self.notices.review)
             self._do("dispatching", self._dispatcher.run)
         batches = self._outbox.drain()
         for batch in batches:

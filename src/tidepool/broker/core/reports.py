@@ -235,6 +235,7 @@ class Reports:
             self._accounts.count_tokens(name),
             _nonzero(self._jobs.portfolios[name].counts),
             account.group,
+            account.mail,
         )
 
     def users(self) -> tuple[UserView, ...]:

@@ -63,6 +63,8 @@ class Table(StrEnum):
     INPUTS = "inputs"  # user/digest: Inputs
     SUBMISSION = "submission"  # id: Submission
     JOB = "job"  # id: JobRecord, or nil for a task that was removed from its array
+    NOTIFY = "notify"  # Destinations
+    NOTICE = "notice"  # id/event/channel: Notice, until it has been sent
     KEPT = "kept"  # job id: Kept
     HISTORY = "history"  # job id: InstanceViews
     VOLUME = "volume"  # its first job's id: Volume, in place of its jobs' submissions, records and histories
@@ -164,6 +166,7 @@ class Account(Struct, frozen=True):
     shares: int
     quota: int
     group: GroupName = ""
+    mail: str = ""
 
     def require_admin(self) -> None:
         if not self.admin:
@@ -267,6 +270,7 @@ class Submission(Struct, frozen=True, omit_defaults=True, gc=False):
     sources: tuple[InputSource, ...] = ()
     edits: EditRequest | None = None  # all that were made to the whole of it; `limits` may raise them
     editing: EditRequest | None = None  # begun on its records, like `sweep`
+    told: tuple[str, ...] = ()  # those of its `notify` that hold now, and have had their message
     # See `dependencies` for the rest.
     is_waiting: bool = False  # for its parents
     held_for: JobId | None = None  # the failed job because of which `rest` is held

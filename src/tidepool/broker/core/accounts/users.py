@@ -14,6 +14,7 @@ from tidepool.model import limits
 from tidepool.model.access import Act, NewUser, TokenView
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import GroupName, JobId, TokenId, UserName
+from tidepool.model.notices import check_mail_address
 from tidepool.model.units import format_size
 from tidepool.model.views import UserRequest
 from tidepool.model.withdrawals import Withdrawn
@@ -213,7 +214,10 @@ class Accounts:
             old.shares if request.shares is None else request.shares,
             old.quota if request.quota is None else request.quota,
             old.group if request.group is None else request.group and self._groups.named(request.group),
+            old.mail if request.mail is None else request.mail,
         )
+        if account.mail:
+            check_mail_address("mail", account.mail)
         limits.check_range("shares", account.shares, 1, limits.MAX_SHARES)
         limits.check_range("quota, in bytes,", account.quota, 0, limits.MAX_SIZE_BYTES)
         return account
@@ -313,6 +317,7 @@ def _changes(old: Account, new: Account) -> str:
     changes = (
         (old.admin != new.admin, "administrator" if new.admin else "no administrator"),
         (old.group != new.group, f"group {new.group}" if new.group else "no group"),
+        (old.mail != new.mail, f"mail to {new.mail}" if new.mail else "no mail address"),
         (old.shares != new.shares, f"shares {new.shares}"),
         (old.quota != new.quota, f"quota {format_size(new.quota)}"),
     )

@@ -15,6 +15,7 @@ from tidepool.broker.core.jobs.dependencies import Dependencies
 from tidepool.broker.core.jobs.exports import Exports
 from tidepool.broker.core.jobs.family import Family, to_bitmap
 from tidepool.broker.core.jobs.mending import Runs
+from tidepool.broker.core.jobs.notices import Notices
 from tidepool.broker.core.jobs.old_inputs import without_folders
 from tidepool.broker.core.jobs.parents import UNSUCCESSFUL
 from tidepool.broker.core.jobs.records import Jobs
@@ -103,6 +104,7 @@ class Admission:
         storage: Storage,
         exports: Exports,
         dependencies: Dependencies,
+        notices: Notices,
         clock: Clock,
         settings: Settings,
     ) -> None:
@@ -114,6 +116,7 @@ class Admission:
         self._storage = storage
         self._exports = exports
         self._dependencies = dependencies
+        self._notices = notices
         self._clock = clock
         self._settings = settings
 
@@ -231,6 +234,8 @@ class Admission:
         user, spec = submission.user, submission.spec
         demand = Demand.of(submission, spec.needs)
         self._accounts.get(user)
+        if spec.notify and not rerun_of:  # whose owner could not leave it out
+            self._notices.require_deliverable(user)
         if rerun_of:
             limits.check_range("the number of its reruns", len(rerun_of.submission.reruns) + 1, 1, MAX_RERUNS)
             if not rerun_of.submission.is_waiting:  # they have succeeded, and may since have been removed

@@ -111,6 +111,7 @@ class Family(Struct, eq=False, gc=False):
     cursor: int = 0  # every task before this position has a record
     awaited: JobId = ""  # the first of its parents that has yet to succeed
     active: int = 0  # jobs that have left the queue, and are neither held nor over
+    stuck: int = 0  # records that are held, and not by their owner
 
     @classmethod
     def of(cls, number: int, submission: Submission) -> "Family":

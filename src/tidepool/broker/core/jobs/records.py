@@ -20,6 +20,7 @@ from tidepool.broker.core.jobs.transitions import (
     HELD_BY_OWNER,
     by_hand,
     dependency_failed,
+    is_stuck,
 )
 from tidepool.broker.core.outbox import Outbox
 from tidepool.broker.core.placement.directory import Demand
@@ -100,6 +101,7 @@ class Jobs:
         self.before_end: Callable[[JobRecord], JobRecord] = lambda record: record
         # Told of each change of state, with the tasks that it may have ended.
         self.on_change: Callable[[Family, Sequence[int]], None] = lambda family, ended: None
+        self.to_tell: dict[int, Family] = {}  # have `notify`, and have changed since `notices` last looked
         self._throttles: dict[int, Throttle[Demand]] = {}  # of arrays with `max_running` and waiting jobs
         self._orphans: list[Iterator[JobId | Volume]] = []  # of removed submissions, still to be deleted
         self._load(snapshot)
@@ -387,7 +389,7 @@ class Jobs:
             new
             and looked_after_by(new)
             and (new.state, new.campus, new.needs) == (old.state, old.campus, old.needs)
-            and new.priority == old.priority
+            and (new.priority, is_stuck(new)) == (old.priority, is_stuck(old))
         ):
             family.records[task] = new  # a save or a repair, which is nearly every change
             self._count_bytes(family, stored_bytes(new) - stored_bytes(old))
@@ -411,6 +413,7 @@ class Jobs:
 
     def _count_record(self, family: Family, task: int, record: JobRecord, change: int) -> None:
         family.recorded[record.state] = family.recorded.get(record.state, 0) + change
+        family.stuck += change * is_stuck(record)
         self._count_state(family, record.state, change)
         self._count_bytes(family, change * stored_bytes(record))
         if campus := looked_after_by(record):
@@ -433,6 +436,8 @@ class Jobs:
     def _count_state(self, family: Family, state: JobState, change: int) -> None:
         self.portfolios[family.submission.user].counts[state] += change
         self.counts[state] += change
+        if family.submission.spec.notify:
+            self.to_tell[family.number] = family
 
     def _count_bytes(self, family: Family, change: int) -> None:
         family.stored_bytes += change

@@ -106,6 +106,11 @@ def by_hand(state: JobState, by_admin: bool) -> str:
     return HELD_BY_OWNER if state is JobState.HELD else CANCELLED_BY_OWNER
 
 
+def is_stuck(record: JobRecord) -> bool:
+    """It is held, and not by its owner, who therefore may not know."""
+    return record.state is JobState.HELD and record.reason != HELD_BY_OWNER
+
+
 def _with_salvaged_end(record: JobRecord) -> JobRecord:
     """It was released, but stops again before anything has replaced that output."""
     if not (record.salvaged_end and record.saved):
