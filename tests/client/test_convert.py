@@ -185,3 +185,25 @@ def test_a_matched_folder_keeps_its_slash(convert, tmp_path):
 def test_a_comment_begins_outside_quotes_and_another_schedulers_directive_is_named(convert):
     jobs, named = convert('#!/bin/sh\n#SBATCH -J "a #1" --array=1-3#x\n#PBS -l walltime=1\ntrue\n')
     assert ([job.name for job in jobs], named) == (["a #1"] * 3, [3])
+
+
+@pytest.mark.parametrize(
+    ("lines", "expected", "remarked"),
+    [
+        ("priority = -3\nmax_materialize = 20", {"priority": -3, "max_running": 20}, []),
+        ("notification = Complete\nnotify_user = a@b", {"notify": ("end",)}, [2]),
+        ("notification = Error", {"notify": ("end", "held")}, [1]),
+        ("notification = never", {"notify": None}, []),
+        ("notification = soon\npriority = $(a) + 1", {"notify": None, "priority": None}, [1, 2]),
+        ("request_memory = 1GB\nretry_request_memory = 4 GB, 8192 ", {"max_memory": 8 << 30}, []),
+        ("retry_request_disk_increase = 2GB\nretry_request_disk_max = 9GB", {"max_disk": 9 << 30}, [1]),
+        ("retry_request_memory = 1GB", {"max_memory": None}, []),
+        ("#SBATCH --array=1-9%4 --nice", {"max_running": 4, "priority": -100}, []),
+        ("#SBATCH --array=[1-9%2]\n#SBATCH --nice=5", {"max_running": 2, "priority": -5}, []),
+        ("#SBATCH --mail-type=end,FAIL\n#SBATCH --mail-user=a@b", {"notify": ("end", "held")}, [2]),
+        ("#SBATCH --mail-type=BEGIN\n#SBATCH --mail-type NONE", {"notify": None}, [1]),
+    ],
+)
+def test_turns_messages_and_growth_are_carried_over(convert, lines, expected, remarked):
+    jobs, remarks = convert(lines + ("\ntrue" if "SBATCH" in lines else "\nshell = true\nqueue 2"))
+    assert ({key: getattr(jobs[0], key) for key in expected}, remarks) == (expected, remarked)

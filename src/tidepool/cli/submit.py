@@ -88,7 +88,7 @@ def _variable(text: str) -> tuple[str, str]:
 @click.option("--max-disk", type=SIZE, help="Give it more disk as it needs it, up to this.")
 @click.option("--priority", type=int, metavar="N", help="Higher goes first among your jobs. Default: 0.")
 @click.option("--max-running", type=int, metavar="N", help="The most jobs of the array that run at once.")
-@click.option("--notify", multiple=True, metavar="EVENT", help="Send one message at its end, or when held.")
+@click.option("--notify", multiple=True, metavar="EVENT", help="When to send a message: end, held or none.")
 @click.option("--cores", type=int, metavar="N", help="Default: 1.")
 @click.option("--label", "--labels", "labels", multiple=True, help="Run only on hosts with this label.")
 @click.option("--campus", "--campuses", "campuses", multiple=True, help="Use only these campuses' hosts.")
@@ -169,7 +169,7 @@ def _given(flags: dict[str, Any], command: tuple[str, ...]) -> JobFile:
         "restart_files": tuple(map(_text, flags["restart_files"])) or None,
         "labels": _listed(flags["labels"]) or None,
         "campuses": _listed(flags["campuses"]) or None,
-        "notify": _listed(flags["notify"]) or None,
+        "notify": () if flags["notify"] == ("none",) else _listed(flags["notify"]) or None,
         "after": _listed(flags["after"]) or None,
         "success_codes": sum(flags["success_codes"], ()) or None,
     }

@@ -11,6 +11,8 @@ from tidepool.model.errors import Code, TidepoolError
 NO_EQUIVALENT = "Tidepool has nothing like it."
 NO_GPU = "A job cannot see a GPU."
 NO_NETWORK = "A job has no network. Download it first, and send it with the job."
+WHERE_MAIL_GOES = "Messages go to the address that the pool has for you."
+ANY_END = "A message comes at the end, whether or not the job has failed."
 USE_LOGS = "`tidepool logs` and `history` show these instead."
 
 

@@ -7,21 +7,38 @@ from collections.abc import Callable, Mapping
 from typing import Any
 
 from tidepool.client.convert.conversion import (
+    ANY_END,
     NO_EQUIVALENT,
     NO_GPU,
     NO_NETWORK,
     USE_LOGS,
+    WHERE_MAIL_GOES,
     Conversion,
 )
 from tidepool.client.convert.submit_file import Queue, read_queues
 from tidepool.client.convert.sweeping import Job, in_shell, marked, sweep_of
 from tidepool.model.errors import TidepoolError
-from tidepool.model.spec import CHECKPOINT_EXIT_CODE, REGISTRY_PREFIX
+from tidepool.model.limits import MAX_ARRAY, MAX_PRIORITY
+from tidepool.model.spec import CHECKPOINT_EXIT_CODE, NOTIFY_END, NOTIFY_HELD, REGISTRY_PREFIX, Resources
 from tidepool.model.units import exact_size, parse_size
 
 
 def _size(unit: str) -> Callable[[str], int]:
     return lambda text: parse_size(text + unit * text[-1].isdigit())
+
+
+def _largest(unit: str) -> Callable[[str], int]:
+    return lambda text: max(map(_size(unit), re.findall(r"[^,\s][^,]*(?<!\s)", text)))
+
+
+def _between(least: int, most: int) -> Callable[[str], int]:
+    return lambda text: min(max(int(text), least), most)
+
+
+def _events(text: str) -> list[str]:
+    if text.lower() not in _NOTIFICATIONS:
+        raise ValueError(text)
+    return _NOTIFICATIONS[text.lower()]
 
 
 def _image(text: str) -> str:
@@ -30,10 +47,23 @@ def _image(text: str) -> str:
     return text
 
 
+_NOTIFICATIONS = {
+    "never": [],
+    "complete": [NOTIFY_END],
+    "error": [NOTIFY_END, NOTIFY_HELD],
+    "always": [NOTIFY_END, NOTIFY_HELD],
+}
 # Each with its key in a job file, how to read it, and how to write the largest that any job has.
 _SETTINGS: dict[str, tuple[str, Callable[[str], Any], Callable[[Any], object]]] = {
     "requestmemory": ("memory", _size("MB"), exact_size),
     "requestdisk": ("disk", _size("KB"), lambda size: exact_size(max(size, 1 << 20))),
+    **dict.fromkeys(
+        ("retryrequestmemory", "retryrequestmemorymax"), ("max_memory", _largest("MB"), exact_size)
+    ),
+    **dict.fromkeys(("retryrequestdisk", "retryrequestdiskmax"), ("max_disk", _largest("KB"), exact_size)),
+    **dict.fromkeys(("priority", "prio"), ("priority", _between(-MAX_PRIORITY, MAX_PRIORITY), int)),
+    "maxmaterialize": ("max_running", _between(0, MAX_ARRAY), int),
+    "notification": ("notify", _events, list),
     "requestcpus": ("cores", int, int),
     "maxretries": ("retries", int, int),
     "successexitcode": ("success_codes", int, lambda code: [code]),
@@ -57,12 +87,15 @@ _AS_IT_IS_HERE = {
     "when_to_transfer_output": "on_exit|on_exit_or_evict|on_success",
     "checkpoint_exit_code": str(CHECKPOINT_EXIT_CODE),
     "transfer_checkpoint_files": ".*",
-    "notification": "never",
     "getenv": "false",
     "request_gpus": "0",
 }
+_STEPS = "The pool chooses the steps by which a job grows."
 _ADVICE = {
     **dict.fromkeys(("output", "error", "log", "stream_output", "stream_error"), USE_LOGS),
+    **dict.fromkeys(("retry_request_memory_increase", "retry_request_disk_increase"), _STEPS),
+    "notify_user": WHERE_MAIL_GOES,
+    "concurrency_limits": "`max_running` limits the jobs of one array.",
     "request_gpus": NO_GPU,
     "getenv": "Put the variables that it needs in `env`.",
     "requirements": "Choose hosts with `labels`.",
@@ -88,6 +121,10 @@ def convert(conversion: Conversion) -> None:
     for key in dict.fromkeys(key for queue in queues for key in (*queue.statements, *queue.jobs[0])):
         if key.replace("_", "") in _SETTINGS:
             _add_setting(conversion, queues, key)
+    for size in ("memory", "disk"):
+        first, most = (conversion.settings.get(key) for key in (size, f"max_{size}"))
+        if most and parse_size(most) < (parse_size(first) if first else getattr(Resources(), size)):
+            del conversion.settings[f"max_{size}"]  # it starts with more than that
     for queue in queues:
         _remark_on_the_rest(queue)
 
@@ -170,6 +207,8 @@ def _remark_on_the_rest(queue: Queue) -> None:
                 queue.conversion.remark(line, "As in HTCondor, what follows # is part of its value.")
             if re.fullmatch('".*"', value) and value.count("'") % 2:
                 raise queue.conversion.refusal(line, "A single quote is never closed.")
+        elif (key, value.lower()) == ("notification", "error"):
+            queue.conversion.remark(line, ANY_END)
         elif key in _AS_IT_IS_HERE and re.fullmatch(_AS_IT_IS_HERE[key], value, re.IGNORECASE):
             continue
         elif key.replace("_", "") not in _SETTINGS and (key in _ADVICE or key not in macros):

@@ -6,10 +6,19 @@ import shlex
 from collections.abc import Iterator
 from itertools import islice
 
-from tidepool.client.convert.conversion import NO_EQUIVALENT, NO_GPU, NO_NETWORK, USE_LOGS, Conversion
+from tidepool.client.convert.conversion import (
+    ANY_END,
+    NO_EQUIVALENT,
+    NO_GPU,
+    NO_NETWORK,
+    USE_LOGS,
+    WHERE_MAIL_GOES,
+    Conversion,
+)
 from tidepool.model.errors import TidepoolError
 from tidepool.model.job_paths import WORK
-from tidepool.model.limits import MAX_ARRAY
+from tidepool.model.limits import MAX_ARRAY, MAX_PRIORITY
+from tidepool.model.spec import NOTIFY_END, NOTIFY_HELD
 from tidepool.model.units import exact_size, parse_size
 
 _TASK = "SLURM_ARRAY_TASK_ID"
@@ -23,7 +32,10 @@ _SIGNS_OF_SRUN = ("SLURM_NTASKS",)
 _SHORT = {"J": "job-name", "t": "time", "c": "cpus-per-task", "n": "ntasks", "N": "nodes", "a": "array"}
 _SHORT |= {"o": "output", "e": "error", "d": "dependency", "G": "gpus", "C": "constraint", "p": "partition"}
 _COUNTS = ("cpus-per-task", "ntasks", "ntasks-per-node", "tasks-per-node")
+_USUAL_NICE = 100
+_MAIL_AT_THE_END = {"END", "FAIL", "ALL"}
 _ADVICE = {
+    "mail-user": WHERE_MAIL_GOES,
     **dict.fromkeys(("output", "error"), USE_LOGS),
     **dict.fromkeys(("gres", "gpus", "gpus-per-node", "gpus-per-task"), NO_GPU),
     **dict.fromkeys(("partition", "constraint"), "Choose hosts with `labels`."),
@@ -135,8 +147,14 @@ class _Script:
         elif name == "time":
             self._settings["time_limit"] = _time_limit(value)
         elif name == "array":
-            self._tasks = _indexes(value.partition("%")[0])
-            return "Fair share, not %, decides how many run at once." * ("%" in value)
+            indexes, _, most = value.partition("%")
+            self._tasks = _indexes(indexes)
+            self._settings["max_running"] = min(max(int(most.rstrip("]") or 0), 0), MAX_ARRAY)
+        elif name in ("nice", "priority"):
+            priority = -int(value or _USUAL_NICE) if name == "nice" else int(value)
+            self._settings["priority"] = min(max(priority, -MAX_PRIORITY), MAX_PRIORITY)
+        elif name == "mail-type":
+            return self._carry_mail(set(value.upper().split(",")))
         elif name == "export":
             parts = [each.partition("=") for each in value.split(",")]
             self.env |= {variable: text for variable, equals, text in parts if equals}
@@ -144,6 +162,16 @@ class _Script:
         elif (name, value) not in (("nodes", "1"), ("nodes", "1-1"), ("requeue", "")):
             return _ADVICE.get(name, NO_EQUIVALENT)
         return ""
+
+    def _carry_mail(self, kinds: set[str]) -> str:
+        """A job that Slurm would end for its memory is held here, so mail at the end covers holds too."""
+        if kinds & _MAIL_AT_THE_END:
+            self._settings["notify"] = [NOTIFY_END, NOTIFY_HELD]
+        elif "INVALID_DEPEND" in kinds:
+            self._settings.setdefault("notify", [NOTIFY_HELD])
+        if kinds - {"END", "FAIL", "INVALID_DEPEND", "NONE"}:
+            return "Only the end and a hold send a message, and one for a whole array."
+        return ANY_END * (kinds & _MAIL_AT_THE_END == {"FAIL"})
 
 
 def _options(words: list[str]) -> Iterator[tuple[str, str]]:

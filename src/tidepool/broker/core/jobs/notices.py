@@ -144,8 +144,8 @@ class Notices:
             why, command = f"it has no mail address for {user}", f"user {user} --mail ADDRESS"
         raise TidepoolError(
             Code.INVALID,
-            f"This pool cannot send the message: {why}. Leave out `notify`, or ask an administrator to run "
-            f"`tidepool {command}`.",
+            f"This pool cannot send the message: {why}. Leave out `notify`, give --notify none, or ask an "
+            f"administrator to run `tidepool {command}`.",
         )
 
     def _channels_of(self, user: UserName) -> list[Channel]:
