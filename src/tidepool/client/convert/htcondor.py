@@ -35,10 +35,10 @@ def _between(least: int, most: int) -> Callable[[str], int]:
     return lambda text: min(max(int(text), least), most)
 
 
-def _events(text: str) -> list[str]:
+def _events(text: str) -> tuple[str, ...]:
     if text.lower() not in _NOTIFICATIONS:
         raise ValueError(text)
-    return _NOTIFICATIONS[text.lower()]
+    return tuple(_NOTIFICATIONS[text.lower()])
 
 
 def _image(text: str) -> str:
