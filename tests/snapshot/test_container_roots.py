@@ -183,3 +183,9 @@ async def test_a_venv_whose_python_the_image_lacks_is_not_passed_over(run, tmp_p
     subprocess.run(["/usr/bin/python3", "-m", "venv", "--without-pip", tmp_path / "env"], check=True)
     outcome = await run("true", {"software": tmp_path / "env"}, software=Bundle("1" * 64, 0))
     assert "its venv needs /usr/bin/python3" in outcome.detail
+
+
+async def test_its_directory_may_lie_among_the_images_files(run, root):
+    (root / "opt/tool").mkdir(parents=True)
+    (root / ".singularity.d/env").mkdir(parents=True)
+    assert await run("pwd -P; ls /opt; touch x; ls", workdir="/opt/own") == ["/opt/own", "own", "tool", "x"]

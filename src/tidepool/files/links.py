@@ -29,7 +29,7 @@ class Way(NamedTuple):
 class Links:
     """`read` gives the target of one of the `paths`, or None if it is no link.
 
-    `home` is the folder, just under the root, that the tree's own links know it as, if there is one.
+    `home` is the folder that the tree's own links know it as, if there is one.
     """
 
     def __init__(
@@ -68,6 +68,8 @@ class Links:
                     ahead = outside[len(self._home) :].split(b"/")[::-1]
                 at = b""
             elif name == b".." and (at or self._home):
+                if not at and self._home:
+                    ahead += parent_of(self._home).split(b"/")[::-1]
                 at = parent_of(at) if at else _ROOT
             else:
                 path = at + b"/" + name if at else name

@@ -28,15 +28,16 @@ def pack_results(
     inputs: Iterable[Entry] = (),
     is_given: IsGiven = bool,
     place_of: Callable[[bytes], Place | None] = lambda _: None,
+    work: str = WORK,
 ) -> Results:
     """Pack what the patterns match, a directory with its contents, and what their links lead to.
 
     With no patterns, or if one is missing, that includes every file that was made or changed.
-    `place_of` finds a path of the job's data or software on this machine.
+    `place_of` finds a path of the job's data or software on this machine. `work` is where the job saw it all.
     """
     with Cursor(force=True) as cursor:
         everything = {found.place.path: found for found in tree.walk(cursor, directory)}
-        links = Links.on_disk(cursor, everything, WORK.encode())
+        links = Links.on_disk(cursor, everything, work.encode())
         chosen, behind, missing = choose(links, everything, patterns, is_given)
         linked = dict(_linked_to(cursor, links, everything, patterns, place_of))
         if missing or not patterns:
@@ -82,10 +83,12 @@ def _linked_to(
                     yield from ((path + b"/" + each.place.path, each) for each in tree.walk(cursor, top))
 
 
-def missing_results(directory: Path, patterns: Sequence[str], is_given: IsGiven = bool) -> tuple[str, ...]:
+def missing_results(
+    directory: Path, patterns: Sequence[str], is_given: IsGiven = bool, work: str = WORK
+) -> tuple[str, ...]:
     with Cursor(force=True) as cursor:
         everything = {found.place.path: found for found in tree.walk(cursor, directory)}
-        return choose(Links.on_disk(cursor, everything, WORK.encode()), everything, patterns, is_given)[2]
+        return choose(Links.on_disk(cursor, everything, work.encode()), everything, patterns, is_given)[2]
 
 
 def _by_path(inputs: Iterable[Entry]) -> dict[bytes, Entry]:

@@ -31,7 +31,7 @@ class SoftwareLink(NamedTuple):
         path = PurePosixPath(self.path)
         nearest = max(filter(path.is_relative_to, (*_OPEN, *_CLOSED)), key=len, default=None)
         return (
-            all(map(_is_plain, self))
+            all(map(is_plain, self))
             and PurePosixPath(self.target).is_relative_to(OWN_SOFTWARE)
             and nearest not in _CLOSED
             and not any(PurePosixPath(needed).is_relative_to(path) for needed in _NEEDED_WHOLE)
@@ -41,7 +41,7 @@ class SoftwareLink(NamedTuple):
         return self.path.startswith(f"{folder}/")
 
 
-def _is_plain(path: str) -> bool:
+def is_plain(path: str) -> bool:
     root, *names = path.split("/")
     return (
         bool(names and not root and path.isprintable())

@@ -5,12 +5,13 @@ import os
 import re
 from contextlib import ExitStack
 from dataclasses import dataclass, field
-from pathlib import Path
+from pathlib import Path, PurePosixPath
 
 from tidepool import linux
 from tidepool.checkpoint.tree import remove_tree
 from tidepool.drivers.interface import Launch
 from tidepool.drivers.sandbox import container, looks, machine, own_files, stage
+from tidepool.drivers.sandbox.init import work
 from tidepool.drivers.sandbox.software_links import lay_links, link_options
 from tidepool.model.job_paths import (
     BACKGROUND_PATH,
@@ -25,6 +26,8 @@ from tidepool.model.job_paths import (
     TMP,
     WORK,
 )
+from tidepool.model.spec import JobSpec
+from tidepool.model.workdirs import KEPT_IN_VAR
 
 PYTHON = "/usr/bin/python3"
 SYSTEM_PATH = "/usr/bin:/bin:/usr/local/bin"
@@ -50,7 +53,6 @@ SETTINGS = (
         "mime.types",
     ),
 )
-_KEPT_IN_VAR = tuple(f"/var/lib/{name}" for name in ("texmf", "ghc", "ghostscript", "gems", "aspell"))
 _SETTING = re.compile("|".join(map(fnmatch.translate, SETTINGS)))
 _PYTHONS = {f"python3.{minor}{kind}" for minor in range(6, 20) for kind in ("", "t" * (minor >= 13))}
 # `Run` leaves the terminal before bubblewrap starts. `--new-session` would start a second session, whose
@@ -90,7 +92,7 @@ def environment(launch: Launch) -> dict[str, str]:
     }
     python_path = [own.get("PYTHONPATH"), f"{CONTROL}/{_site_packages(launch)}"]
     fixed = {
-        "PWD": WORK,
+        "PWD": launch.spec.work,
         "PYTHONPATH": ":".join(filter(None, python_path)),
         "TIDEPOOL_JOB": launch.job,
         "TIDEPOOL_TASK": str(launch.task),
@@ -103,6 +105,8 @@ def environment(launch: Launch) -> dict[str, str]:
         "TIDEPOOL_BACKGROUND_REPORT": os.devnull,
         "TIDEPOOL_SAFE_POINT": f"{CONTROL}/{OFFER_PATH}",
     }
+    if launch.spec.workdir:
+        fixed[work.VARIABLE] = launch.spec.workdir
     return defaults | machine.environment(launch.limits, own) | fixed
 
 
@@ -177,8 +181,10 @@ class Command(ExitStack):
             CONTROL,
             *plan.options,
         ]
+        directory = shown.pop(WORK)
         for at, source in shown.items():
             options += ["--bind" if at in plan.writable else "--ro-bind", str(source), at]
+        options += _work_mount(launch.spec, directory, plan.writable)
         options += [word for device in map(str, launch.devices) for word in ("--dev-bind", device, device)]
         options += _software_links(launch, shown)
         for path, content in _small_files(launch, name).items():
@@ -201,7 +207,8 @@ class Command(ExitStack):
             options = container.root_options(
                 [*options, "--cap-add", "CAP_SYS_ADMIN"], launch.container, image
             )
-        packed = self._pass(b"".join(os.fsencode(word) + b"\0" for word in (*_host_mounts(), *options)))
+        options = ["--setenv", work.VARIABLE, launch.spec.work, *_host_mounts(), *options]
+        packed = self._pass(b"".join(os.fsencode(word) + b"\0" for word in options))
         order = self._pass(_order(launch, plan))
         init = [PYTHON, "-I", "-S", "-c", own_files.RUN_INIT, order, *map(str, job_ends)]
         return [*chain, bwrap, *_ISOLATION, "--hostname", name, "--args", packed, *init]
@@ -211,6 +218,16 @@ class Command(ExitStack):
         os.pwrite(file, content, 0)
         self.descriptors.append(file)
         return str(file)
+
+
+def _work_mount(spec: JobSpec, source: Path, writable: dict[str, Path]) -> list[str]:
+    """It comes last, as it may lie in a scratch folder."""
+    path = PurePosixPath(at := spec.work)
+    for top in filter(path.is_relative_to, SCRATCH):
+        way = (each.relative_to(top) for each in (*path.parents[::-1], path) if each.is_relative_to(top))
+        if any(os.path.islink(writable[top] / each) for each in way):  # bubblewrap would follow it out
+            raise container.BadImage(f"there is a link on the way to its directory, {at}")
+    return ["--bind", str(source), at, *(("--symlink", f"{at}/", work.LINK) if spec.workdir else ())]
 
 
 def _order(launch: Launch, plan: Plan) -> bytes:
@@ -281,7 +298,7 @@ def _shown(launch: Launch) -> dict[str, Path]:
 
 def _host_paths() -> list[str]:
     settings = sorted(f"/etc/{name}" for name in os.listdir("/etc") if _SETTING.match(name))
-    return [*SOFTWARE, *settings, *_KEPT_IN_VAR]
+    return [*SOFTWARE, *settings, *KEPT_IN_VAR]
 
 
 def _host_mounts() -> list[str]:
@@ -296,7 +313,8 @@ def _host_mounts() -> list[str]:
 
 def _software_links(launch: Launch, shown: dict[str, Path]) -> list[str]:
     """Those in the folders that the job may write are there already."""
-    links = [link for link in launch.spec.software_links if not any(map(link.is_below, (WORK, *SCRATCH)))]
+    writable = (launch.spec.work, *SCRATCH)
+    links = [link for link in launch.spec.software_links if not any(map(link.is_below, writable))]
     read_only = {at: (real, shown[at]) for at, real in _shown(launch).items()}
     hosts = {} if launch.container else {at: (Path(at), Path(at)) for at in SOFTWARE}
     return link_options(links, read_only | hosts)

@@ -10,6 +10,7 @@ from collections.abc import Iterator, Mapping
 from pathlib import Path, PurePosixPath
 
 from tidepool.drivers.sandbox import folders
+from tidepool.drivers.sandbox.init import work
 from tidepool.drivers.sandbox.init.container import NEW_ROOT
 from tidepool.files.containers import MAX_VARIABLES_BYTES, ROOT, VARIABLES, parse_variables
 from tidepool.files.cursor import READ_AND_SEARCH
@@ -81,7 +82,7 @@ def script(
             for name in kept
             if name.isascii() and name.isidentifier()
         ),
-        f'cd {WORK} && exec "$@"',
+        f'cd {shlex.quote(kept.get(work.VARIABLE, WORK))} && exec "$@"',
     ]
     return "\n".join(lines)
 

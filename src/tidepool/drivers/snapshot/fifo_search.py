@@ -9,8 +9,9 @@ from collections.abc import Iterator
 from typing import NamedTuple
 
 from tidepool import process_tree
+from tidepool.drivers.sandbox.init import work
 from tidepool.drivers.snapshot import fifo_use
-from tidepool.model.job_paths import SCRATCH
+from tidepool.model.job_paths import SCRATCH, WORK
 
 MARGIN = 20_000_000  # nanoseconds, by which a file's times may lag
 _MOST_LOST = 20  # the scheduler's clock may miss one part in this
@@ -98,7 +99,7 @@ def path_of(thread: int, fifo: File | None) -> bytes:
 def _all(thread: int) -> Iterator[tuple[bytes, File, tuple[File, ...]]]:
     """The job's FIFOs, each with its path and the folders above it."""
     root = b"/proc/%d/root" % thread
-    pending: list[tuple[bytes, tuple[File, ...]]] = [(top.encode(), ()) for top in ("/work", *SCRATCH)]
+    pending: list[tuple[bytes, tuple[File, ...]]] = [(top, ()) for top in _tops(root)]
     while pending:
         folder, above = pending.pop()
         try:
@@ -110,6 +111,14 @@ def _all(thread: int) -> Iterator[tuple[bytes, File, tuple[File, ...]]]:
                     pending.append((path, (*above, file)))
         except OSError as error:
             raise Unknown("a FIFO that one was opening could not be found") from error
+
+
+def _tops(root: bytes) -> list[bytes]:
+    """A directory that lies in a scratch folder is found there."""
+    link = root + work.LINK.encode()
+    own = os.fsdecode(os.readlink(link)) if os.path.islink(link) else WORK
+    is_nested = own.startswith(tuple(f"{top}/" for top in SCRATCH))
+    return [os.fsencode(top) for top in (SCRATCH if is_nested else (own, *SCRATCH))]
 
 
 def _time_asleep(thread: int) -> int:

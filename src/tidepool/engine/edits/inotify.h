@@ -6,6 +6,15 @@
 static const char *jobs_folders[] = { "/work/", "/tmp/", "/dev/shm/", "/var/tmp/" };
 static struct { unsigned device; ino_t inode; FhEntry *handle; char *path; } watched;
 
+/* A job with a `workdir` has this link to it, with a trailing slash. */
+static void learn_workdir(void)
+{
+	static char path[PATH_MAX];
+
+	if (readlink("/run/tidepool-files/work", path, sizeof(path) - 1) > 0)
+		jobs_folders[0] = path;
+}
+
 /* On btrfs `stat` shows another device, and subvolumes repeat inodes. So a watch of our own is compared. */
 static bool has_same_watch(const char *path, int flags)
 {
@@ -38,10 +47,10 @@ static bool is_deleted_and_held(void)
 
 	glob("/proc/[0-9]*/{fd/*,cwd,exe}", GLOB_BRACE | GLOB_NOSORT, NULL, &links);
 	for (size_t at = 0; !is_held && at < links.gl_pathc; at++) {
-		char *link = links.gl_pathv[at], former[16] = {};
+		char *link = links.gl_pathv[at], former[PATH_MAX] = {};
 		struct stat its;
 
-		if (stat(link, &its) || its.st_nlink || !is_watched(link, &its, 0) || readlink(link, former, 15) < 0)
+		if (stat(link, &its) || its.st_nlink || !is_watched(link, &its, 0) || readlink(link, former, PATH_MAX - 1) < 0)
 			continue;
 		for (int i = 0; i < ARRAY_SIZE(jobs_folders); i++)
 			is_held |= !strncmp(former, jobs_folders[i], strlen(jobs_folders[i]));
@@ -53,6 +62,7 @@ static bool is_deleted_and_held(void)
 static int find_watched(unsigned device, ino_t inode, FhEntry *handle)
 {
 	watched.device = device, watched.inode = inode, watched.handle = handle;
+	learn_workdir();
 	for (int i = 0; i < ARRAY_SIZE(jobs_folders); i++)
 		if (nftw(jobs_folders[i], take_if_watched, 16, FTW_PHYS) > 0)
 			return handle->path = watched.path, 0;

@@ -40,7 +40,6 @@ from tidepool.model.fleet import Peer
 from tidepool.model.formats import Format
 from tidepool.model.host_messages import UNGRANTED_RATE, Prepare, ShareInputs
 from tidepool.model.ids import Digest, HostName, JobId
-from tidepool.model.job_paths import WORK
 from tidepool.model.rows import spec_for
 from tidepool.model.spec import DATA_ENTRY, Bundle
 from tidepool.model.units import format_size
@@ -133,7 +132,7 @@ class Inputs:
                 else:
                     await in_thread(unpack, bundle, cached.blobs.get, directory)
         if (links := order.spec.software_links) and not order.spec.resume:
-            await in_thread(lay_links, links, directory, WORK)
+            await in_thread(lay_links, links, directory, order.spec.work)
 
     async def _unpack_with_excerpts(self, order: Prepare, directory: Path) -> None:
         async with OwnInputs(order, self._vault, partial(self._using_part, order.job)) as own:
@@ -250,7 +249,10 @@ class Inputs:
 
     async def index(self, order: Prepare) -> list[Entry]:
         """What the job was given, to tell what it has changed."""
-        return [*laid_entries(order.spec.software_links, WORK), *await self._index_of_inputs(order)]
+        return [
+            *laid_entries(order.spec.software_links, order.spec.work),
+            *await self._index_of_inputs(order),
+        ]
 
     async def _index_of_inputs(self, order: Prepare) -> list[Entry]:
         if order.spec.excerpts:

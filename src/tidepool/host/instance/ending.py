@@ -31,7 +31,13 @@ async def upload_end(place: Workplace, order: effects.UploadEnd) -> Ending:
         async with place.reading:
             files = await lent.enter_async_context(services.runtime.job_files(launch))
             packed, missing = await in_thread(
-                pack_results, files, spec.results, given, partial(is_given, launch), partial(place_of, launch)
+                pack_results,
+                files,
+                spec.results,
+                given,
+                partial(is_given, launch),
+                partial(place_of, launch),
+                spec.work,
             )
         results = await _upload_results(place, order.epoch, packed, output)
     place.require_intact()
@@ -41,7 +47,10 @@ async def upload_end(place: Workplace, order: effects.UploadEnd) -> Ending:
 async def unless_a_result_is_missing(place: Workplace, epoch: int, outcome: Outcome) -> Outcome:
     async with place.reading, place.services.runtime.job_files(launch := place.launch(epoch)) as files:
         return _judge(
-            outcome, await in_thread(missing_results, files, launch.spec.results, partial(is_given, launch))
+            outcome,
+            await in_thread(
+                missing_results, files, launch.spec.results, partial(is_given, launch), launch.spec.work
+            ),
         )
 
 

@@ -19,7 +19,7 @@ from tidepool.drivers.sandbox import inside
 from tidepool.drivers.sandbox.folders import walk
 from tidepool.drivers.snapshot.layout import IMAGE
 from tidepool.model.job import Cause, Outcome
-from tidepool.model.job_paths import SCRATCH_FOLDERS, SHARED_MEMORY, SOFTWARE, TMP, VAR_TMP, WORK
+from tidepool.model.job_paths import SCRATCH_FOLDERS, SOFTWARE
 from tidepool.model.limits import MAX_FILES
 
 MIB = 1 << 20
@@ -33,11 +33,8 @@ _UNMEASURED = "it has a folder that this host may not read, and so cannot measur
 _SHARE = re.compile(rb"^\w+-\w+ ...s \w+ (\S+) .*?^Pss: +(\d+)", re.MULTILINE | re.DOTALL)
 _SHARED_INODE = re.compile(rb"^\S+ .(.).s \S+ \S+ (\d+)", re.MULTILINE)
 _WRITTEN = re.compile(rb"\nwrite_bytes: (\d+)")
-_WRITABLE_MAPPING = re.compile(rf"^(\w+)-(\w+) rw.s \S+ \S+ \d+ +{WORK}/".encode(), re.MULTILINE)
-_DELETED_MAPPING = re.compile(
-    rf"^(\w+)-(\w+) \S+ (\w+) \S+ (\d+) +({WORK}|{TMP}|{VAR_TMP}|{SHARED_MEMORY})/.* \(deleted\)$".encode(),
-    re.MULTILINE,
-)
+_WRITABLE_MAPPING = rb"(?m)^(\w+)-(\w+) rw.s \S+ \S+ \d+ +%s/"
+_DELETED_MAPPING = rb"(?m)^(\w+)-(\w+) \S+ (\w+) \S+ (\d+) +(%s)/.* \(deleted\)$"
 
 Entry = tuple[int, int, int, str]  # a device and inode, its 512-byte blocks, and its path if that is known
 
@@ -98,12 +95,12 @@ def waits_for_cores(pids: list[int]) -> dict[str, float]:
     return waits
 
 
-def mapped_for_writing(pids: list[int]) -> int:
+def mapped_for_writing(pids: list[int], work: str) -> int:
     """The most of the directory's files that one process shares with the disk."""
     most = 0
     for pid in pids:
         with suppress(OSError):
-            ranges = _WRITABLE_MAPPING.findall(_maps(pid))
+            ranges = re.findall(_WRITABLE_MAPPING % re.escape(work.encode()), _maps(pid))
             most = max(most, sum(int(end, 16) - int(start, 16) for start, end in ranges))
     return most
 
@@ -287,15 +284,17 @@ def _borrowed_files(pid: int) -> Iterator[os.stat_result]:
 def _deleted_but_mapped(launch: Launch, pids: list[int]) -> Iterator[Entry]:
     """Only root may ask such a file's size. Otherwise it is taken to be full as far as it is mapped."""
     ends: dict[tuple[int, int], int] = {}
+    work = launch.spec.work
+    tops = "|".join(map(re.escape, (work, *SCRATCH_FOLDERS.values()))).encode()
     for pid in pids:
         with suppress(OSError):
-            for start, end, offset, inode, top in _DELETED_MAPPING.findall(_maps(pid)):
+            for start, end, offset, inode, top in re.findall(_DELETED_MAPPING % tops, _maps(pid)):
                 try:
                     name = f"{int(start, 16):x}-{int(end, 16):x}"
                     status = os.stat(f"/proc/{process_tree.living_thread(pid)}/map_files/{name}")
                 except PermissionError:
                     home = (
-                        launch.directory if top == WORK.encode() or launch.spec.snapshots else launch.scratch
+                        launch.directory if top == work.encode() or launch.spec.snapshots else launch.scratch
                     )
                     file, length = (home.stat().st_dev, int(inode)), int(end, 16) - int(start, 16)
                     ends[file] = max(ends.get(file, 0), int(offset, 16) + length)

@@ -59,7 +59,8 @@ class Watch:
         usage.note_cpu(pids, launch.use)
         if not launch.memory_room:
             launch.use.written = usage.written(pids)
-            launch.use.mapped = usage.mapped_for_writing(pids) if self._age() < MAPPING_SECONDS else 0
+            is_young = self._age() < MAPPING_SECONDS
+            launch.use.mapped = usage.mapped_for_writing(pids, launch.spec.work) if is_young else 0
         return verdict or self.check_host() or (self._set_gap() if pids else None)
 
     def check_host(self) -> Outcome | None:

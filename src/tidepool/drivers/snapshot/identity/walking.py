@@ -3,15 +3,15 @@
 import _socket
 import os
 
+from tidepool.drivers.sandbox.init import work
 from tidepool.drivers.snapshot.identity.shim import Shim
-from tidepool.drivers.snapshot.layout import FOLDERS
 from tidepool.model.job_paths import SOFTWARE
 
 TYPE_CHECKING = False  # importing `typing` would slow every start
 if TYPE_CHECKING:
     from collections.abc import Iterator
 
-WRITABLE = [os.fsencode(path) for path in FOLDERS.values()]
+WRITABLE = [os.fsencode(path) for path in work.WRITABLE]
 HOSTS = [os.fsencode(path) for path in SOFTWARE]
 MOST_READ_ONLY = 500_000  # names in one mount. A larger one is treated as the host's software is.
 _LIVE = [b"/proc", b"/dev/pts", b"/dev/mqueue"]

@@ -6,12 +6,12 @@ The other end is engine/edits/deleted_mappings.h.
 import os
 import stat
 
+from tidepool.drivers.sandbox.init import work
 from tidepool.drivers.snapshot.init.job import Job, Process, read
 from tidepool.drivers.snapshot.init.part import Part, passing
-from tidepool.drivers.snapshot.layout import FOLDERS
 
 DELETED = " (deleted)"
-TOPS = tuple(f"{top}/" for top in FOLDERS.values())
+TOPS = tuple(f"{top}/" for top in work.WRITABLE)
 _LONGEST_NAME = 235
 
 
@@ -150,7 +150,8 @@ def _top(path: str) -> str:
 
 
 def _is_on_disk(top: str) -> bool:
-    return bool(top) and f" {top} tmpfs " not in read("/proc/self/mounts")
+    escaped = top.replace("\\", "\\134").replace(" ", "\\040")
+    return bool(top) and f" {escaped} tmpfs " not in read("/proc/self/mounts")
 
 
 def _place_for(path: str) -> str:
