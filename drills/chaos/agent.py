@@ -60,7 +60,7 @@ class Agent(Shell):
         if isinstance(order, Prepare) and not order.stock_seconds:
             self.world.oracle.ordered(self.machine, order)
             if self.machine.desktop.engine is Engine.OF_0_4:
-                order = replace(order, spec=replace(order.spec, checkpoint="files"))
+                order = replace(order, spec=replace(order.spec, checkpoint="exit"))
         if isinstance(order, News):
             self.witness(order.stamp)
         if isinstance(order, Prepare) and order.stock_seconds:

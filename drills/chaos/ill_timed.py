@@ -76,7 +76,7 @@ def stop_an_agent_during_a_move(world: World, random: Random) -> None:
 def _saved_run(world: World, **options: float) -> Run | None:
     engines = {each.desktop.engine for each in world.machines.values() if not each.is_revoked}
     has_only_files = Engine.PROVEN not in engines and Engine.UNPROVEN in engines
-    request = SubmitRequest(LIGHT.spec(checkpoint="files" if has_only_files else None, **options))
+    request = SubmitRequest(LIGHT.spec(checkpoint="exit" if has_only_files else None, **options))
     reply = world.ask(world.clients, lambda core: core.admission.submit("ada", request).id)
     world.run_until(lambda: reply.given, SAVE_SECONDS)
     [job], records = reply.given, world.oracle.records

@@ -90,7 +90,7 @@ def run_seed(
                 world, Random(random.random()), brings_software=mix is Upkeep
             )
             if snapshots or only_snapshots:
-                users.checkpoints = (None,) if only_snapshots else (None, None, None, "snapshot", "files")
+                users.checkpoints = (None,) if only_snapshots else (None, None, None, "snapshot", "exit")
             if dear_writes:
                 plan_stops(world, users, Random(f"stops {seed}"), FAULT_SECONDS)
             _run(

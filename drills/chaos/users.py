@@ -28,7 +28,7 @@ AMPLE_QUOTA = 1 << 40
 class Users:
     def __init__(self, world: World, random: Random, *, brings_software: bool = False) -> None:
         self.new_spec: Callable[[Random, World], JobSpec] = random_spec
-        self.checkpoints: Sequence[str | None] = ("files",)  # one is drawn for each submission
+        self.checkpoints: Sequence[str | None] = ("exit",)  # one is drawn for each submission
         self.names: Sequence[str] = USERS  # of those who submit
         self.owners: dict[JobId, str] = {}  # of every acknowledged job that nobody has asked to remove
         self.specs: dict[JobId, JobSpec] = {}
@@ -238,7 +238,7 @@ def random_spec(random: Random, world: World) -> JobSpec:
         labels=("gpu",) if has_gpu and random.random() < 0.2 else (),
         retries=random.choice((0, 2)),
         time_limit=random.choice((20.0, 200.0)) if random.random() < 0.15 else None,
-        checkpoint="files",
+        checkpoint="exit",
         checkpoint_every=random.choice((None, 3.0, 10.0)),
     )
 

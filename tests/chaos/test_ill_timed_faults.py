@@ -19,7 +19,7 @@ def a_late_order(random):
     pool = Pool((*desktops(2048, 2048), Desktop("far", "south", "south-a", architecture="none")))
     job = pool.saved_job()
     pool.call(lambda core: core.control.hold("ada", job))
-    pool.until_state(pool.submit(replace(LONG, safe_every=0), checkpoint="files"), "running")
+    pool.until_state(pool.submit(replace(LONG, safe_every=0), checkpoint="exit"), "running")
     ill_timed.hold_up_surplus_orders(pool, Faults(pool, random), random)
     pool.oracle._may_want = lambda *_: True  # the job that it makes way for is only pretended
     far = pool.controllers["north-site"].core._campuses["north"].state.fleet.hosts["far"]

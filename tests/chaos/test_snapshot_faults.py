@@ -86,7 +86,7 @@ def test_a_small_copy_does_not_keep_a_restore_off_a_host_with_the_disk_for_its_f
     pool = Pool((*labs(PLATFORM, OTHER), small))
     job = saved_in(pool, "north-a")
     drain(pool, "north-s")
-    pool.until_state(other := pool.submit(checkpoint="files"), "running")
+    pool.until_state(other := pool.submit(checkpoint="exit"), "running")
     drain(pool, "north-s", False)
     pool.until_saved(other)
     pool.runner(job).power_off()

@@ -120,7 +120,7 @@ def test_shares_hold_where_disk_runs_out_first():
     pool = Pool(tuple(Desktop(f"h{n}", "north", f"lab{n % 4}", 4) for n in range(18)))
     pool.call(lambda core: core.accounts.set_user(UserRequest("bob", shares=5)))
     for user, disk in (("ada", 1400 * MIB), ("bob", 1500 * MIB)):
-        request = SubmitRequest(Program(60, safe_every=0).spec(disk=disk, array=500, checkpoint="files"))
+        request = SubmitRequest(Program(60, safe_every=0).spec(disk=disk, array=500, checkpoint="exit"))
         pool.call(lambda core, user=user, request=request: core.admission.submit(user, request))
     pool.run(600)
     running = []

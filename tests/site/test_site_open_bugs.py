@@ -8,7 +8,7 @@ from drills.chaos.program import Program
 from tests.chaos.scripted import LONG, Pool
 from tests.site.test_site_health import endings as endings
 from tests.site.test_site_platforms import OTHER, labs, saved_in
-from tidepool.model.fleet import CampusPlan, LabPlan
+from tidepool.model.fleet import CampusPlan
 from tidepool.model.job import Cause, Outcome
 from tidepool.model.views import Member, Role, SubmitRequest, UserRequest
 
@@ -99,24 +99,10 @@ def test_jobs_of_eight_cores_have_their_share_once_all_that_ran_before_them_have
     pool = Pool(tuple(Desktop(f"h{n}", "north", f"lab{n % 4}", 8) for n in range(16)))
     pool.call(lambda core: core.accounts.set_user(UserRequest("bob")))
     for seconds in [*range(30, 62, 2)] * 12:
-        pool.submit(Program(1, seconds, safe_every=0), array=2, checkpoint="files", checkpoint_every=None)
+        pool.submit(Program(1, seconds, safe_every=0), array=2, checkpoint="exit", checkpoint_every=None)
     earlier = [each.id for each in pool.oracle.records.values() if each.runner]
-    request = SubmitRequest(Program(1, 600, safe_every=0).spec(cores=8, array=16, checkpoint="files"))
+    request = SubmitRequest(Program(1, 600, safe_every=0).spec(cores=8, array=16, checkpoint="exit"))
     pool.call(lambda core: core.admission.submit("bob", request))
     pool.until(lambda: not any(pool.oracle.records[job].runner for job in earlier))
     pool.run(5)
     assert sum(each.user == "bob" for each in pool.oracle.records.values() if each.runner) >= 7
-
-
-@open_bug("bug 8301: the last save is timed by the size of the one before")
-def test_a_job_that_has_just_grown_is_saved_before_its_lab_closes():
-    stores = [Desktop(f"store{n}", "south", f"south-{n}", architecture="none") for n in range(2)]
-    north, south = CampusPlan("north", uplink=2 * MIB, daily_writes=10 * MIB), CampusPlan("south")
-    pool = Pool((*grid("north", 1, 1), *stores), (north, south))
-    job = pool.saved_job(replace(LONG, size=MIB), checkpoint_every=None)
-    pool.run(90 - pool.clock.now)
-    pool.starts(job)[0].program = replace(LONG, size=48 * MIB, delta_size=48 * MIB)
-    closing = replace(north, labs=(LabPlan("north-a", closes_at=170),))
-    pool.call(lambda core: core.members.apply_plans((closing, south)))
-    pool.run(80)
-    assert pool.oracle.records[job].saved.size == 48 * MIB

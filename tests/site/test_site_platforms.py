@@ -79,7 +79,7 @@ def test_while_it_waits_the_unlike_hosts_take_new_jobs():
 
 def test_a_checkpoint_of_files_resumes_anywhere():
     pool = Pool(labs(PLATFORM, OTHER, UPGRADED))
-    lose_runner(pool, job := pool.saved_job(checkpoint="files"))
+    lose_runner(pool, job := pool.saved_job(checkpoint="exit"))
     pool.finish(job)
 
 

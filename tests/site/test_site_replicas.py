@@ -167,7 +167,7 @@ def test_no_job_moves_off_a_host_that_has_no_disk_for_the_restore():
     small = [replace_desktop(each, spare_disk=60 * MIB) for each in grid("north", 3, 1)]
     stays = (replace(LONG, safe_every=3, size=MIB), {"labels": ("roomy",)})
     pool, movers, (large, *_), on_south = pool_with_replicas(
-        (*small, *roomy), (HEAVY, {}), stays, stays, checkpoint="files"
+        (*small, *roomy), (HEAVY, {}), stays, stays, checkpoint="exit"
     )
     assert pool.runner(large).desktop in roomy
     pool.runner(large).power_off()

@@ -100,7 +100,7 @@ def test_a_job_that_no_host_has_the_disk_to_restore_says_so():
     assert "a host that lends 192" in pool.status(job).reason
 
 
-@pytest.mark.parametrize("checkpoint", ["files", "snapshot"])
+@pytest.mark.parametrize("checkpoint", ["exit", "snapshot"])
 def test_a_checkpoint_that_no_host_could_restore_is_not_called_saved(monkeypatch, checkpoint):
     pool = Pool(desktops(16, 16, 16, 16), longest_interval_seconds=5.0)
     pool.until_state(job := pool.submit(checkpoint=checkpoint), "running")
@@ -156,11 +156,11 @@ def test_a_restore_whose_mounts_take_disk_goes_before_new_jobs(kind):
     pool = Pool((*runners, *desktops(2048, 2048)))
     bundle = upload(pool, 200 * MIB)
     mounts = {"data": {"ref": bundle}} if kind == "data" else {"software": bundle}
-    job = pool.saved_job(labels=("run",), disk=400 * MIB, checkpoint="files", **mounts)
+    job = pool.saved_job(labels=("run",), disk=400 * MIB, checkpoint="exit", **mounts)
     lost = pool.runner(job)
     for steps in (7, 10):
         pool.submit(
-            Program(steps=steps, safe_every=0), array=100, labels=("run",), disk=300 * MIB, checkpoint="files"
+            Program(steps=steps, safe_every=0), array=100, labels=("run",), disk=300 * MIB, checkpoint="exit"
         )
         pool.run(3)
     lost.kill()
@@ -249,7 +249,7 @@ def test_a_report_that_crosses_the_order_to_give_up_a_copy_makes_its_host_no_hol
     third = pool.runner(job := pool.saved_job())
     pool.call(lambda core: core.control.hold("ada", job))
     pool.until(lambda: third in pool.holders(job))
-    pool.until_state(pool.submit(replace(LONG, safe_every=0), checkpoint="files"), "running")
+    pool.until_state(pool.submit(replace(LONG, safe_every=0), checkpoint="exit"), "running")
     in_the_way = pool.controllers["north-site"].core._campuses["north"].host(third.node)
     in_the_way.cleared_for = "99"
     monkeypatch.setattr(Agent, "obey", report_first)
@@ -269,7 +269,7 @@ def test_a_new_controller_names_no_host_that_the_last_one_told_to_give_up_its_co
     job = pool.saved_job()
     assert third in pool.holders(job)
     pool.call(lambda core: core.control.hold("ada", job))
-    pool.until_state(pool.submit(replace(LONG, safe_every=0), checkpoint="files"), "running")
+    pool.until_state(pool.submit(replace(LONG, safe_every=0), checkpoint="exit"), "running")
     monkeypatch.setattr(Agent, "obey", delay)
     controller = pool.controllers["north-site"]
     controller.core._campuses["north"].state.fleet.hosts["far"].cleared_for = "99"
@@ -322,7 +322,7 @@ def test_a_late_order_to_give_up_a_copy_costs_no_named_holder_its_copy(monkeypat
     job = pool.saved_job()
     assert third in pool.holders(job)
     pool.call(lambda core: core.control.hold("ada", job))
-    pool.until_state(pool.submit(replace(LONG, safe_every=0), checkpoint="files"), "running")
+    pool.until_state(pool.submit(replace(LONG, safe_every=0), checkpoint="exit"), "running")
     monkeypatch.setattr(Agent, "obey", delay)
     controller = pool.controllers["north-site"]
     controller.core._campuses["north"].state.fleet.hosts["far"].cleared_for = "99"

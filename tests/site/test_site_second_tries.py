@@ -48,7 +48,7 @@ def test_saves_quicken_once_the_jobs_that_filled_their_link_have_gone():
     runner = dataclasses.replace(grid("north", 1, 1)[0], slots=8)
     pool = Pool((runner, *STORES), (CampusPlan("north", labs=(LabPlan("north-a", link=MIB),)),))
     program = replace(LONG, size=8 * MIB, delta_size=8 * MIB)
-    job, *others = [pool.submit(program, checkpoint="files") for _ in range(8)]
+    job, *others = [pool.submit(program, checkpoint="exit") for _ in range(8)]
     pool.run(900)
     pool.until_saved(job, 400)
     cancel(pool, *others)

@@ -23,7 +23,7 @@ def test_a_job_is_restored_beside_a_copy_that_takes_a_little_of_its_disk(share):
     pool = Pool((Desktop("small", "north", "lab0", labels=("small",)), *grid("north", 1, 1), *large))
     lent, first = large[0].offer.total.disk, pool.machines["large2"]
     first.kill()
-    once = {"checkpoint": "files", "checkpoint_every": 5000.0}
+    once = {"checkpoint": "exit", "checkpoint_every": 5000.0}
     pool.saved_job(replace(LONG, size=int(share * lent)), labels=("small",), **once)
     first.start()
     pool.run(20)

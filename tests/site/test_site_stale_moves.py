@@ -44,7 +44,7 @@ def test_a_move_into_memory_does_not_set_out_from_a_save_that_waited_for_its_con
 
 
 @pytest.mark.parametrize("outage", ["kill", "pause"])
-@pytest.mark.parametrize("moment", ["target", "candidate"])
+@pytest.mark.parametrize("moment", ["move_target", "candidate"])
 def test_a_drain_that_meets_an_outage_keeps_the_work_of_the_outage(moment, outage):
     pool = Pool(grid("north", 5, 1))
     job = pool.saved_job(replace(LONG, safe_every=10))

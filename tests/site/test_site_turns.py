@@ -61,15 +61,15 @@ def test_the_disk_that_is_kept_for_a_job_includes_its_copys(why, campus):
     second = dataclasses.replace(first, name="b", campus=campus, lab=f"{campus}-lab")
     far_stores = (Desktop(f"far{n}", "south", f"far{n}-lab", architecture="none") for n in (1, 2))
     pool = Pool((first, second, *STORES, *(far_stores if campus == "south" else ())))
-    program, options = replace(LONG, size=90 * MIB), {"disk": 160 * MIB, "checkpoint": "files"}
+    program, options = replace(LONG, size=90 * MIB), {"disk": 160 * MIB, "checkpoint": "exit"}
     job = (
         start_on_north(pool, program, **options)[0]
         if campus == "south"
         else pool.saved_job(program, **options)
     )
     for steps in range(7, 37, 2):
-        pool.submit(Program(steps=steps, safe_every=0), checkpoint="files", disk=20 * MIB)
-    pool.submit(Program(steps=37, safe_every=0), checkpoint="files", disk=20 * MIB, array=2000)
+        pool.submit(Program(steps=steps, safe_every=0), checkpoint="exit", disk=20 * MIB)
+    pool.submit(Program(steps=37, safe_every=0), checkpoint="exit", disk=20 * MIB, array=2000)
     pool.run(5)
     if why == "lost":
         pool.runner(job).kill()
