@@ -7,7 +7,7 @@ of a uniform draw.
 import tomllib
 from collections.abc import Sequence
 from enum import StrEnum
-from itertools import product
+from itertools import chain, product
 from math import ceil
 from pathlib import Path
 from typing import Annotated, Literal, TypeAlias
@@ -36,6 +36,7 @@ class Action(StrEnum):
     PAUSE = "pause"
     CUT_OFF = "cut_off"  # the nodes reach each other, and nothing else
     RECLAIM = "reclaim"
+    SHUT_DOWN = "shut_down"  # in a simulation: a host's agent is stopped in order, and the machine goes off
     WIPE = "wipe"  # a kill that also erases the node's data
     START = "start"  # ends every fault that the nodes are under
     SLOW = "slow"  # a host's own link keeps SLOW_SHARE of its rate
@@ -67,6 +68,7 @@ class Group(StrEnum):
     HOSTS = "hosts"
     ANY_LAB = "any-lab"
     BIGGEST_LAB = "biggest-lab"
+    CLOSING_LABS = "closing-labs"  # all that have `closes`
     ANY_CAMPUS = "any-campus"  # its hosts alone
     BROKERS = "brokers"
     CONTROLLERS = "controllers"
@@ -87,6 +89,7 @@ class Fault(Struct, frozen=True):
     jitter: Duration = 0.0  # each time comes up to this much later
     count: Count | None = None  # hits only so many of the target's nodes, drawn at random
     job: Natural = 0  # whose runner or holders, counting jobs in the order of their submission
+    name: Name | None = None  # under which a simulation reports it, in place of its target
 
     def __post_init__(self) -> None:
         if self.every == 0:
@@ -108,6 +111,33 @@ class ClassChanges(Struct, frozen=True):
             raise BadValue(("every",), "`every` must be longer than 0s.")
 
 
+class Timetable(Struct, frozen=True):
+    """Each lab has the same bookings every week. The run begins on a Monday."""
+
+    days: Annotated[int, Meta(ge=1, le=7)]
+    first_hour: Annotated[int, Meta(ge=0, le=23)]
+    end_hour: Annotated[int, Meta(ge=1, le=24)]
+    booked: Annotated[float, Meta(ge=0, le=0.5)]  # of those hours
+    longest_hours: Count  # of a booking
+    hosts: Share  # of a lab, that a class takes
+
+    def __post_init__(self) -> None:
+        if self.end_hour <= self.first_hour:
+            raise BadValue(("end_hour",), "`end_hour` must be later than `first_hour`.")
+
+    @property
+    def booked_hours(self) -> float:
+        """Of a lab, in a week."""
+        return self.booked * self.days * (self.end_hour - self.first_hour)
+
+
+class Reclaims(Struct, frozen=True):
+    """The shares of departures in which a person takes the machine, and it stays on."""
+
+    classes: Share = 0.0
+    others: Share = 0.0
+
+
 class Churn(Struct, frozen=True):
     """`stay`, `away` and `pause_every` are one host's means, of exponential draws."""
 
@@ -117,6 +147,7 @@ class Churn(Struct, frozen=True):
     pause_every: Duration | None = None
     pause: Duration = 40.0
     classes: ClassChanges | None = None
+    timetable: Timetable | None = None
 
 
 class JobClass(Struct, frozen=True):
@@ -137,6 +168,8 @@ class JobClass(Struct, frozen=True):
     state: Annotated[tuple[Size, ...], _RANGE] = (32 * MB,)
     working_set: Size = 2 * MB
     change_time: Duration = 60.0
+    # In a simulation, the share of their size to which an array's pages pack. 1 is noise.
+    packs_to: Annotated[tuple[Annotated[float, Meta(gt=0, le=1)], ...], _RANGE] = (1.0,)
     input_size: Size = 0  # shared by an array
     result_size: Size = 4096
     step: Duration = 0.25  # between looks at TIDEPOOL_DUE
@@ -266,12 +299,14 @@ class Scenario(Struct, frozen=True):
     hosts: Hosts = Hosts()
     firewalls: Firewalls = Firewalls()
     shared_power: tuple[tuple[Name, ...], ...] = ()  # groups of labs, as `power` names them in a fleet file
+    erased: tuple[Name, ...] = ()  # labs whose hosts' disks are empty after each boot, in a simulation
     campuses: tuple[CampusEntry, ...] = field(default=(), name="campus")
     sentinels: Name | None = None  # the only class of jobs that saves often enough to time a stall by
     load: Load = Load()
     jobs: tuple[JobClass, ...] = field(default=(), name="job")
     variety: Variety | None = None
     churn: Churn = Churn()
+    reclaims: Reclaims = Reclaims()
     faults: tuple[Fault, ...] = field(default=(), name="fault")
 
     @property
@@ -401,10 +436,9 @@ def _problem_with(scenario: Scenario) -> str | None:
     known = set(names)
     if len(known) < len(names):
         return f"the name {next(name for name in names if names.count(name) > 1)} is taken. Choose another."
-    if unknown := {lab for group in scenario.shared_power for lab in group} - {
-        lab.name for lab in scenario.labs
-    }:
-        return f"`shared_power` names {min(unknown)}, and no lab has that name."
+    for key, labs in (("shared_power", chain(*scenario.shared_power)), ("erased", scenario.erased)):
+        if unknown := set(labs) - {lab.name for lab in scenario.labs}:
+            return f"`{key}` names {min(unknown)}, and no lab has that name."
     servers = [node.name for node in scenario.nodes() if not node.lab]
     controllers = [node.name for node in scenario.nodes() if node.role == "site"]
     for fault in scenario.faults:

@@ -30,7 +30,7 @@ COLD = {
     "tables",
     "truth",
 }
-PICKLED = {"accounts"}
+PICKLED = {"accounts", "places"}
 # The modules make one library, whose files setuptools would compile one after another.
 BUILD = """
 import os, sys

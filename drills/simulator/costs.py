@@ -39,10 +39,16 @@ class Costs(Struct, frozen=True, forbid_unknown_fields=True):
     write_behind_bytes: int = 32 << 20  # that a receiver may have yet to write when the last frame comes
     read_back_per_gb: float = 0.18
 
+    # More for real programs' pages. Noise is sent as it is.
+    survey_per_gb: float = 0.6  # of the whole state, after each capture's pause
+    pack_per_gb: float = 5.5  # for each journey, on the host that it begins at
+    unpack_per_gb: float = 1.9  # on each host that receives
+
     # A restore
     start_floor: float = 0.08
     restore_per_gb: float = 1.2
     restore_seconds_per_gb: float = 1.0  # from the page cache, with its fingerprints
+    snapshot_restore_seconds_per_gb: float = 2.9  # likewise, until the job computes
     agent_start: float = 1.0
 
     # Who pays for the agent's CPU
@@ -81,12 +87,18 @@ class Costs(Struct, frozen=True, forbid_unknown_fields=True):
     def seal(self, changed: Amount) -> Amount:
         return self.seal_floor + self.hash_per_gb * changed / GB
 
+    def survey(self, state: Amount, packing: Amount) -> Amount:
+        return self.survey_per_gb * state * (packing < 1) / GB
+
+    def pack(self, pages: Amount, packing: Amount) -> Amount:
+        return self.pack_per_gb * pages * (packing < 1) / GB
+
     def send(self, size: Amount) -> Amount:
         return self.talk_per_end + self.wire_per_gb * size / GB
 
-    def receive(self, state: Amount, size: Amount) -> Amount:
-        taking = (self.wire_per_gb + self.take_per_gb) * size + self.tables_per_gb * state
-        return self.talk_per_end + taking / GB
+    def receive(self, state: Amount, pages: Amount, packing: Amount) -> Amount:
+        per_gb = self.wire_per_gb * packing + self.take_per_gb + self.unpack_per_gb * (packing < 1)
+        return self.talk_per_end + (per_gb * pages + self.tables_per_gb * state) / GB
 
     def written(self, state: Amount, changed: Amount) -> Amount:
         return self.written_per_byte_changed * changed + self.written_per_byte_of_state * state
@@ -94,5 +106,6 @@ class Costs(Struct, frozen=True, forbid_unknown_fields=True):
     def restore(self, state: float) -> float:
         return self.restore_per_gb * state / GB
 
-    def restore_seconds(self, state: float, reading_seconds: float) -> float:
-        return self.start_floor + max(self.restore_seconds_per_gb * state / GB, reading_seconds)
+    def restore_seconds(self, state: float, reading_seconds: float, *, is_snapshot: bool = False) -> float:
+        per_gb = self.snapshot_restore_seconds_per_gb if is_snapshot else self.restore_seconds_per_gb
+        return self.start_floor + max(per_gb * state / GB, reading_seconds)

@@ -92,6 +92,12 @@ def figures(accounts: Accounts, scenario: Scenario, *, drained: bool) -> dict[st
             part.value: 100 * sum(hour.lost[part] for hour in accounts.hours) / job_seconds for part in Part
         },
         "lost_percent_before_starting": 100 * sum(map(_queued_seconds, jobs)) / job_seconds,
+        "lost_percent_p95": _p95(jobs, shares),
+        "lost_percent_by_cause": _by_cause(accounts, job_seconds),
+        "started_over": {
+            "with_a_save": sum(each.lost_a_save for each in accounts.restores),
+            "in_all": sum(each.starts_over for each in accounts.restores),
+        },
         "by_gb": _groups(jobs, weights, shares, lambda job: f"{fmean(job.batch.kind.state) / 1e9:.2g}"),
         "by_cores": _groups(jobs, weights, shares, lambda job: str(job.batch.kind.cores)),
         "by_change": _groups(jobs, weights, shares, lambda job: job.batch.kind.name.partition("-")[0]),
@@ -147,16 +153,40 @@ def _queued_seconds(job: Account) -> float:
 
 def _groups(
     jobs: list[Account], weights: list[float], shares: list[float], group_of: Callable[[Account], str]
-) -> dict[str, dict[str, float]]:
-    seconds: defaultdict[str, float] = defaultdict(float)
-    lost = seconds.copy()
-    for group, weight, share in zip(map(group_of, jobs), weights, shares, strict=True):
-        seconds[group] += weight
-        lost[group] += weight * share
-    return {
-        group: {"percent_of_hours": 100 * own / sum(weights), "lost_percent": 100 * lost[group] / own}
-        for group, own in sorted(seconds.items())
-    }
+) -> dict[str, dict[str, float | None]]:
+    members: defaultdict[str, list[int]] = defaultdict(list)
+    for index, job in enumerate(jobs):
+        members[group_of(job)].append(index)
+    found = {}
+    for group, own in sorted(members.items()):
+        seconds = sum(weights[each] for each in own)
+        found[group] = {
+            "percent_of_hours": 100 * seconds / sum(weights),
+            "lost_percent": 100 * sum(weights[each] * shares[each] for each in own) / seconds,
+            "lost_percent_p95": _p95([jobs[each] for each in own], [shares[each] for each in own]),
+        }
+    return found
+
+
+def _p95(jobs: list[Account], shares: list[float]) -> float | None:
+    """A job of which the books saw only a little says nothing of the worst."""
+    return percentile(
+        (
+            100 * share
+            for job, share in zip(jobs, shares, strict=True)
+            if (job.finished_at and job.is_whole) or job.seen_until - (job.eligible_at or 0.0) >= HOUR
+        ),
+        95,
+    )
+
+
+def _by_cause(accounts: Accounts, job_seconds: float) -> dict[str, float]:
+    """Time down and work redone, by the outage that stopped the job."""
+    lost: defaultdict[str, float] = defaultdict(float)
+    for each in accounts.restores:
+        cause = f"{each.cause}, saves gone" if each.lost_a_save else each.cause
+        lost[cause] += 100 * (each.down_seconds + each.redone_seconds) / job_seconds
+    return dict(sorted(lost.items()))
 
 
 def _ages(accounts: Accounts) -> dict[str, dict[str, float]]:
@@ -209,7 +239,9 @@ def _waits(restores: list[Restore]) -> dict[str, Any]:
         "down_seconds_p99": percentile((restore.down_seconds for restore in restores), 99),
         "with_a_copy_down_seconds_p50": percentile(in_reach, 50),
         "with_a_copy_down_seconds_p99": percentile(in_reach, 99),
-        "within_5_minutes": sum(each.is_over and each.down_seconds <= 300 for each in restores),
+        "within_5_minutes": sum(
+            each.is_over and not each.lost_a_save and each.down_seconds <= 300 for each in restores
+        ),
         "redone_seconds_p50": percentile((restore.redone_seconds for restore in restores), 50),
         "redone_seconds_p99": percentile((restore.redone_seconds for restore in restores), 99),
     }

@@ -16,6 +16,7 @@ from drills.simulator.costs import GB, Costs
 from drills.simulator.slices import changed
 from drills.simulator.sweep import VARIANTS, scenario_of
 from tidepool.model.host_messages import SILENCE_SECONDS
+from tidepool.model.spec import SNAPSHOT
 from tidepool.policy.tuning import PAYLOAD_SHARE
 
 Floats = NDArray[np.float64]
@@ -43,9 +44,9 @@ def floors(scenario: Scenario, costs: Costs) -> tuple[float, float, float]:
         kind.share / total * fmean(kind.state) * (HOLDERS / fmean(kind.length) + (HOLDERS + 1) * hazard)
         for kind in scenario.jobs
     )
-    links = (
-        sum(lab.link * c.share * PAYLOAD_SHARE for c in scenario.campuses for lab in c.labs) / jobs - first
-    )
+    packing = sum(kind.share / total * fmean(kind.packs_to) for kind in scenario.jobs)
+    links = sum(lab.link * c.share * PAYLOAD_SHARE for c in scenario.campuses for lab in c.labs) / jobs
+    links -= first * packing
     disks = scenario.campuses[0].daily_writes / DAY * hosts / jobs - first
     found = np.array(
         [
@@ -69,11 +70,15 @@ def _plans(scenario: Scenario, kind: JobClass, costs: Costs) -> Floats:
     state, rate = np.full_like(drafts, fmean(kind.state)), scenario.campuses[0].host_link
     draft, save = (kind.working_set * -np.expm1(-each / kind.change_time) for each in (drafts, saves))
     written = HOLDERS * costs.written(state, save) / saves
-    relay = costs.send(save) + costs.receive(state, save)
+    packing = np.full_like(drafts, fmean(kind.packs_to))
+    relay = costs.send(save * packing) + costs.receive(state, save, packing)
     capture = costs.pause(state, draft) + kind.save_time + kind.exits * kind.start_time
-    capture += on_runner * (costs.seal(draft) + costs.send(draft)) + on_holder * costs.receive(state, draft)
+    sending = costs.survey(state, packing) + costs.pack(draft, packing) + costs.send(draft * packing)
+    capture += on_runner * (costs.seal(draft) + sending) + on_holder * costs.receive(state, draft, packing)
+    draft, save = draft * packing, save * packing  # on the wire
     keeping = relay
-    restore = SILENCE_SECONDS + costs.restore_seconds(state[0], 0.0) + kind.start_time
+    restore = costs.restore_seconds(state[0], 0.0, is_snapshot=kind.checkpoint == SNAPSHOT)
+    restore += SILENCE_SECONDS + kind.start_time
     lost = capture / drafts + on_holder * (keeping / saves + costs.write_per_gb * written / GB)
     lost += hazard * (drafts / 2 + draft / rate + restore) + on_runner * costs.watch(state)
     lost += costs.unwanted_safe_point / kind.step

@@ -5,8 +5,11 @@ and books nothing until it has warmed up. It may be of one campus alone.
 """
 
 import gc
+import os
 import time
 import tomllib
+import traceback
+from collections.abc import Callable
 from concurrent.futures import ProcessPoolExecutor
 from itertools import pairwise
 from math import inf
@@ -27,6 +30,7 @@ from tidepool.site.services.admission import LABS_TO_SAVE_AT_HOME
 
 WARM_UP_HOURS = 1
 STEP_SECONDS = HOUR / 12
+INTERIM_SECONDS = 600.0  # of real time, between the books of a slice that is still running
 # Captures and looks at jobs take most of a run's time. A long warm-up has fewer, until just before its end.
 LONG_WARM_UP_HOURS, SETTLING_SECONDS = 3, HOUR / 2
 GC_THRESHOLD = 1_000_000  # a run makes almost no cycles, and each collection walks the whole pool
@@ -43,6 +47,7 @@ class Slice(NamedTuple):
     warm_up_hours: int = WARM_UP_HOURS
     campus: str = ""  # if the others' hosts are off
     share: float = 1.0  # of the pool's jobs, that it has
+    unit_hours: int = 1  # at whose multiples it may be cut
 
     def by_campus(self) -> list["Slice"]:
         """Jobs are shared out by slots, of which a lab that closes lends half.
@@ -66,8 +71,8 @@ class Slice(NamedTuple):
         return pieces
 
     def cut(self, count: int) -> list["Slice"]:
-        first, hours = self.first_hour, self.end_hour - self.first_hour
-        cuts = sorted({first + hours * index // count for index in range(count + 1)})
+        first, units = self.first_hour, (self.end_hour - self.first_hour) // self.unit_hours
+        cuts = sorted({self.end_hour, *(first + units * n // count * self.unit_hours for n in range(count))})
         return [self._replace(first_hour=begin, end_hour=end) for begin, end in pairwise(cuts)]
 
 
@@ -84,8 +89,11 @@ def new_pool(
     return Pool(scenario, seed, policy, costs, begin)
 
 
-def play_slice(piece: Slice, seconds: float = inf) -> Accounts | None:
+def play_slice(
+    piece: Slice, seconds: float = inf, keep_interim: Callable[[Accounts], object] | None = None
+) -> Accounts | None:
     """There is no drain. It stops after about so many seconds, and so may have no books."""
+    interim_at = time.monotonic() + INTERIM_SECONDS
     gc.set_threshold(GC_THRESHOLD)
     opens, deadline = piece.first_hour * HOUR, time.monotonic() + seconds
     now = max(0.0, opens - piece.warm_up_hours * HOUR)
@@ -99,8 +107,26 @@ def play_slice(piece: Slice, seconds: float = inf) -> Accounts | None:
             pool.accounts.open_at(now)
         now += STEP_SECONDS
         advance(pool, now, lambda now: None)
-    if now <= opens:
-        return None
+        if keep_interim and now > opens and now % HOUR == 0 and time.monotonic() > interim_at:
+            _in_a_copy(lambda: keep_interim(_closed_books(pool, piece)))
+            interim_at = time.monotonic() + INTERIM_SECONDS
+    return _closed_books(pool, piece) if now > opens else None
+
+
+def _in_a_copy(work: Callable[[], object]) -> None:
+    """Of this process, since books that have been closed cannot go on."""
+    if child := os.fork():
+        os.waitpid(child, 0)
+        return
+    try:
+        work()
+    except Exception:
+        traceback.print_exc()
+    finally:
+        os._exit(0)
+
+
+def _closed_books(pool: Simulation, piece: Slice) -> Accounts:
     pool.accounts.close_window()
     pool.close()
     pool.accounts.close()

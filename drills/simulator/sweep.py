@@ -9,6 +9,7 @@ import pickle
 import time
 import traceback
 from concurrent.futures import ProcessPoolExecutor
+from functools import partial
 from math import ceil, inf
 from multiprocessing import get_context
 from pathlib import Path
@@ -19,7 +20,7 @@ from msgspec.structs import replace
 
 from drills.scenario import Churn, Scenario, read_scenario
 from drills.simulator import tables
-from drills.simulator.accounts import HOUR
+from drills.simulator.accounts import HOUR, Accounts
 from drills.simulator.baselines.plans import PLANS, plan_for
 from drills.simulator.costs import Costs
 from drills.simulator.slices import LONG_WARM_UP_HOURS, WARM_UP_HOURS, Slice, changed, play_slice
@@ -45,6 +46,8 @@ class Variant(NamedTuple):
     hours: int = 168
     warm_up_hours: int = WARM_UP_HOURS
     outage_hours: int = 0  # of each seed, in which `--at-outages` finds enough of them
+    first_hour: int = 3
+    unit_hours: int = 1  # of its slices, so that no warm-up has to stand for the aftermath of a reboot
 
 
 VARIANTS = {
@@ -63,6 +66,12 @@ VARIANTS = {
     "small-whole": Variant("small-whole", 0.2, 24, 9),
     "small-whole-14": Variant("small-whole-14", 0.2, 24, 9),
     "target": Variant("target", 6.0, 24, 5),
+    "target-mixed": Variant("target-mixed", 6.0, 24, 5),
+    "teaching-week": Variant("teaching-week", 6.0, 168, 5, first_hour=22, unit_hours=24),
+    "teaching-week-full": Variant("teaching-week-full", 10.0, 168, 5, first_hour=22, unit_hours=24),
+    "small-week": Variant("small-week", 0.3, 168, 5, first_hour=22, unit_hours=24),
+    "small-week-full": Variant("small-week-full", 0.5, 168, 5, first_hour=22, unit_hours=24),
+    "small-target-mixed": Variant("small-target-mixed", 0.3, 24, 5),
     "small-target": Variant("small-target", 0.3, 24, 5),
     "small-target-full": Variant("small-target-full", 0.5, 24, 5),
     "small-full": Variant("small-full", 0.4, 24, 2),
@@ -101,7 +110,7 @@ def scenario_of(variant: str, hours: int) -> Scenario:
     "--policy", "policies", multiple=True, type=click.Choice([TIDEPOOL, *PLANS]), default=[TIDEPOOL]
 )
 @click.option("--seed", "seeds", multiple=True, default=[1])
-@click.option("--from", "first", default=3, help="The first seed's first hour.")
+@click.option("--from", "first", type=int, help="The first seed's first hour.")
 @click.option(
     "--hours", type=click.IntRange(1), help="Of each seed. By default a week, or a day of Full and Whole."
 )
@@ -123,7 +132,7 @@ def main(
     variants: tuple[str, ...],
     policies: tuple[str, ...],
     seeds: tuple[int, ...],
-    first: int,
+    first: int | None,
     hours: int | None,
     warm_up: int | None,
     at_outages: bool,
@@ -145,7 +154,9 @@ def main(
     for variant in variants:
         for index, seed in enumerate(seeds):
             early = VARIANTS[variant].warm_up_hours if warm_up is None else warm_up
-            begin = max(first, early + 1) + index * HOURS_BETWEEN_SEEDS
+            unit = VARIANTS[variant].unit_hours
+            begin = max(VARIANTS[variant].first_hour if first is None else first, early + 1)
+            begin += index * HOURS_BETWEEN_SEEDS * (unit == 1)
             outage_hours = VARIANTS[variant].outage_hours * at_outages
             end = begin + (outage_hours or hours or VARIANTS[variant].hours)
             scenario = scenario_of(variant, end)
@@ -155,7 +166,8 @@ def main(
                 scenario = replace(scenario, campuses=campuses)
             for policy in policies:
                 settings = tuning if policy == TIDEPOOL else plan_for(policy, variant)
-                run = Task(variant, policy, Slice(scenario, seed, settings, costs, begin, end, early))
+                piece = Slice(scenario, seed, settings, costs, begin, end, early, unit_hours=unit)
+                run = Task(variant, policy, piece)
                 runs += _at_outages(run) if outage_hours else [run]
     if by_campus:
         if any(run.piece.scenario.load.backlog for run in runs):
@@ -212,17 +224,23 @@ def _run(lane: list[Task], folder: Path, seconds: float) -> int:
     while lane:
         task, began = lane.pop(), time.monotonic()
         share = task.effort / (task.effort + sum(each.effort for each in lane))
+        keep = partial(_keep, task, folder, began)
         try:
-            books = play_slice(task.piece, (deadline - began) * share)
+            books = play_slice(task.piece, (deadline - began) * share, keep)
         except Exception:
             click.echo(f"{task.name}:\n{traceback.format_exc()}", err=True)
             failures += 1
             continue
         if books:
-            piece, took = task.piece, time.monotonic() - began
-            result = tables.Result(task.variant, task.policy, piece.seed, piece.scenario, books, took)
-            (folder / f"{task.name}{tables.SUFFIX}").write_bytes(gzip.compress(pickle.dumps(result), 3))
+            keep(books)
     return failures
+
+
+def _keep(task: Task, folder: Path, began: float, books: Accounts) -> None:
+    piece, took, draft = task.piece, time.monotonic() - began, folder / f"{task.name}.part"
+    result = tables.Result(task.variant, task.policy, piece.seed, piece.scenario, books, took)
+    draft.write_bytes(gzip.compress(pickle.dumps(result), 3))
+    draft.replace(folder / f"{task.name}{tables.SUFFIX}")
 
 
 if __name__ == "__main__":

@@ -22,6 +22,7 @@ CAUSES = {
     "Disk": [Part.DISK],
     "Redone": [Part.REDONE],
     "Restore": [Part.DETECTION, Part.RESCUE, Part.FETCHING, Part.PREPARING],
+    "Link": [Part.LINK],
     "Slot": [Part.SLOT],
     "Stranded": [Part.STRANDED],
     "Rest": [Part.HOST_PAUSED, Part.ENDS],
@@ -35,6 +36,7 @@ OUTAGES = {
     "shared-power": LABS_AT_ONCE,
     "blackout": Group.ANY_CAMPUS,
 }
+WEEKS_OUTAGES = ("lab-power", "campus-power", "cut-off", "reboot", "night")
 Row = dict[str, str]
 
 
@@ -61,24 +63,27 @@ def of(folders: Iterable[Path]) -> str:
         groups[result.variant, result.policy].append(result)
     if not groups:
         raise click.ClickException("There are no books. A slice writes none before its first whole hour.")
-    lost, others, outages, groups_of_jobs = [], [], [], []
+    lost, causes, others, outages, groups_of_jobs = [], [], [], [], []
     for (variant, policy), results in groups.items():
         name, found = {"Variant": variant, "Policy": policy}, _figures(results)
         lost.append(name | _lost(found, results))
+        causes.append(name | _causes(found))
         others.append(name | _others(found, results[0].scenario))
         groups_of_jobs += [name | row for row in _groups(found)]
-        if after := found["restores"].get(cause := OUTAGES.get(variant)):
+        for cause in filter(found["restores"].get, (OUTAGES.get(variant, ""), *WEEKS_OUTAGES)):
             times = {
                 (each.seed, hit.outage_at)
                 for each in results
                 for hit in each.books.restores
                 if hit.cause == cause
             }
-            outages.append(name | {"Outages": str(len(times))} | _outage(after))
+            outages.append(
+                name | {"Cause": cause, "Outages": str(len(times))} | _outage(found["restores"][cause])
+            )
     hours = sum(result.seconds for results in groups.values() for result in results) / HOUR
     return "\n\n".join(
         [
-            *(_table(rows) for rows in (lost, others, outages, groups_of_jobs) if rows),
+            *(_table(rows) for rows in (lost, causes, others, outages, groups_of_jobs) if rows),
             f"{hours:.2f} core hours",
         ]
     )
@@ -98,7 +103,19 @@ def _lost(found: dict[str, Any], results: list[Result]) -> Row:
         "Lost, %": f"{found['lost_percent']:.3f}",
         "By seed": " ".join(f"{each:.2f}" for each in by_seed),
         **{name: f"{sum(parts[part] for part in each):.3f}" for name, each in CAUSES.items()},
+        "To start": f"{found['lost_percent_before_starting']:.3f}",
+        "p95": _numbers([found["lost_percent_p95"]], 1),
         "GB a day: mean; worst": f"{written['mean']:.0f}; {written['worst']:.0f}",
+    }
+
+
+def _causes(found: dict[str, Any]) -> Row:
+    causes = (f"{cause}: {lost:.2f}" for cause, lost in found["lost_percent_by_cause"].items())
+    return {
+        "Started over: all; with a save": _numbers(
+            found["started_over"][key] for key in ("in_all", "with_a_save")
+        ),
+        "Down and redone, by cause": "; ".join(causes),
     }
 
 
@@ -115,7 +132,7 @@ def _others(found: dict[str, Any], scenario: Scenario) -> Row:
             f"{e['stranded']}/{e['count']}" if e else "-" for e in stranded
         ),
         "Saves; drafts an hour": _numbers([found["saves"] / job_hours, found["drafts"] / job_hours], 1),
-        "Ages, s: drafts; saves; oldest": _ages(found["age_seconds"]),
+        "Ages, s: drafts; saves; p99; oldest": _ages(found["age_seconds"]),
         "Failed sends": _numbers([sum(found["failed_transfers"].values()) / job_hours], 1),
         "Labs, %: mean; worst": _numbers(100 * found[f"{key}_link_use"]["labs"] for key in ("mean", "worst")),
         "Uplinks": _numbers(100 * found[f"{key}_link_use"]["uplinks"] for key in ("mean", "worst")),
@@ -126,15 +143,21 @@ def _others(found: dict[str, Any], scenario: Scenario) -> Row:
 def _ages(ages: dict[str, dict[str, float]]) -> str:
     if not ages:
         return "-"
-    return _numbers([ages["saved or drafted"]["mean"], ages["saved"]["mean"], ages["saved"]["worst"]])
+    return _numbers(
+        [ages["saved or drafted"]["mean"], *(ages["saved"][key] for key in ("mean", "p99", "worst"))]
+    )
 
 
 def _groups(found: dict[str, Any]) -> Iterator[Row]:
     """Only a pool of unlike jobs has them."""
     for key in ("gb", "cores", "campus", "cpu_class") if len(found["by_gb"]) > 1 else ():
         groups = found[f"by_{key}"].items()
-        figures = (f"{name}: {each['lost_percent']:.2f}" for name, each in groups if name != "none")
-        yield {"By": key.replace("_", " "), "Lost, %": "; ".join(figures)}
+        figures = (
+            f"{name}: {each['lost_percent']:.2f} ({_numbers([each['lost_percent_p95']], 1)})"
+            for name, each in groups
+            if name != "none"
+        )
+        yield {"By": key.replace("_", " "), "Lost, % (p95)": "; ".join(figures)}
 
 
 def _outage(after: dict[str, Any]) -> Row:

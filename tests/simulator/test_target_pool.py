@@ -142,7 +142,7 @@ def test_a_lab_of_one_host_holds_about_as_many_copies_as_other_hosts(dealt_class
     scenario = two_classes(160)
     [campus], [kind] = scenario.campuses, scenario.jobs
     labs = tuple(replace(lab, link=250 << 20) for lab in campus.labs)
-    jobs = (replace(kind, checkpoint="files", state=(22 << 20,)),)
+    jobs = (replace(kind, checkpoint="exit", state=(22 << 20,)),)
     pool = new_pool(
         replace(scenario, campuses=(replace(campus, labs=labs),), jobs=jobs), 1, Tuning(), Costs()
     )

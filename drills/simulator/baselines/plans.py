@@ -61,7 +61,14 @@ RETUNED: dict[tuple[str, str], dict[str, float]] = {
         }
         for variant in ("whole", "small-whole", "small-whole-14")
     },
-    ("server_deltas", "target"): {"queue_seconds": 80, "cpu_weight": 0.2},
+    **{
+        ("server_deltas", variant): {"queue_seconds": 80, "cpu_weight": 0.2}
+        for variant in ("target", "target-mixed")
+    },
+    **{
+        ("server_deltas", variant): {"local_copy": True, "fill": 1.4, "cpu_weight": 0.1}
+        for variant in ("teaching-week", "teaching-week-full", "small-week", "small-week-full")
+    },
     ("server_deltas", "reboot"): {"local_copy": True},
     ("campus", "thin"): {"queue_seconds": 120, "fill": 1.4},
     ("server", "thin"): {"queue_seconds": 80},

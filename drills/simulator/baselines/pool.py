@@ -13,6 +13,7 @@ from drills.simulator.baselines.plans import Plan
 from drills.simulator.baselines.scheduler import Job, Scheduler
 from drills.simulator.clock import Clock
 from drills.simulator.costs import Costs
+from drills.simulator.faults import RESET_SECONDS, STAYS_ON, refuse_unknown
 from drills.simulator.lending import Lending
 from drills.simulator.wires import Wires
 from drills.trace import Arrivals, Outage, Outages, outages, timeline
@@ -23,7 +24,7 @@ from tidepool.policy.liveness import CHECK_SECONDS
 SUBMIT_SECONDS = 10.0
 PLAN_SECONDS = 120.0
 CHARGE_SECONDS = 30.0
-RESET_SECONDS = 0.03  # to notice a broken connection
+KNOWN_AT_ONCE = frozenset({Action.KILL, Action.WIPE, Action.RECLAIM, Action.SHUT_DOWN})
 
 
 class BaselinePool:
@@ -47,13 +48,17 @@ class BaselinePool:
         self._lending = Lending(scenario, self.accounts)
         self._hosts = self._scheduler.placement.hosts
         self._powered_off: set[Host] = set()
+        self._erased = {node.name for node in scenario.nodes() if node.lab in scenario.erased}
         self._plan_at = self._charged_at = begin
         for host in self._hosts.values():
             self._scheduler.switch(host, on=True)
-        for at, begins, outage in timeline(outages(scenario, seed), begin):
-            if not outage.nodes or not all(node in self._hosts for node in outage.nodes):
-                raise TidepoolError(Code.INVALID, f"Only hosts fail in a simulation, and not {outage.cause}.")
-            self._clock.at(at, self._begin if begins else self._end, outage)
+        faults = outages(scenario, seed)
+        refuse_unknown(scenario, faults)
+        for at, begins, outage in timeline(faults, begin):
+            if not outage.nodes:
+                raise TidepoolError(Code.INVALID, f"The baselines know no fault of {outage.cause}.")
+            if outage.action is not Action.CUT_OFF:  # a baseline is favoured to need no other campus
+                self._clock.at(at, self._begin if begins else self._end, outage)
         self._clock.at(0.0, self._submit)
         if scenario.load.backlog:
             self._clock.at(scenario.duration, self._scheduler.withdraw_queue)
@@ -121,13 +126,13 @@ class BaselinePool:
         self._apply(outage)
 
     def _apply(self, outage: Outage) -> None:
-        for name in outage.nodes:
+        for name in filter(self._hosts.__contains__, outage.nodes):  # its servers never fail
             host, actions = self._hosts[name], self._outages.actions(name)
             self._lending.note(name, self._clock.now, absent=bool(actions))
             if actions - {Action.PAUSE}:
                 self._powered_off.add(host)
-                self._stop(host, outage.cause, reset=bool(actions & {Action.KILL, Action.WIPE}))
-                if Action.WIPE in actions:
+                self._stop(host, outage.cause, reset=bool(actions & KNOWN_AT_ONCE))
+                if Action.WIPE in actions or (name in self._erased and actions - STAYS_ON):
                     self._scheduler.wipe(host)
             elif actions:
                 self._stop(host, "pause", reset=False)
