@@ -22,6 +22,7 @@ from tidepool.model.host_messages import (
     AskTail,
     Export,
     Holding,
+    Inspect,
     JobOrder,
     News,
     Prepare,
@@ -67,7 +68,7 @@ class Agent(Shell):
             self.process.spawn(self._stock, order)
         elif isinstance(order, Export):
             self._exports.obey(order)
-        elif not isinstance(order, ShareInputs | SetResultRate | AskTail):
+        elif not isinstance(order, ShareInputs | SetResultRate | AskTail | Inspect):
             self.tell(order)
 
     def tell(self, event: events.Event) -> None:

@@ -107,8 +107,10 @@ class Leadership:
             self._pool.core.set_time(self._pool.now, self._pool.now)
             return use(self._pool.core)
 
-    async def tail(self, *_):
+    async def tail(self, *_, **__):
         return None
+
+    inspect = tail
 
 
 @contextlib.contextmanager

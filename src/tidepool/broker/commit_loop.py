@@ -10,9 +10,10 @@ from typing import Any, NamedTuple, NoReturn, TypeVar
 from tidepool.broker.batch_window import BatchWindow
 from tidepool.broker.chores import ChoreFailed
 from tidepool.broker.core import Batch, BrokerCore, LinkId
+from tidepool.broker.inspections import Inspections
 from tidepool.broker.ledger.interface import WRITE_BYTES, WRITE_RECORDS, Term, TermLost
 from tidepool.model.errors import Code, TidepoolError
-from tidepool.model.host_messages import Tail
+from tidepool.model.host_messages import Inspected, Tail
 from tidepool.model.ids import JobId, submission_of
 from tidepool.model.job import Stamp
 from tidepool.model.site_messages import ToSite
@@ -38,6 +39,7 @@ class CommitLoop:
         self._on_durable = on_durable
         self.links: dict[LinkId, Channel[Any, ToSite]] = {}
         self.tails: dict[str, asyncio.Future[Tail]] = {}  # by the id of the question
+        self.inspections = Inspections()
         self.stamp: Stamp | None = None  # of the latest durable write
         self.over = False
         self._core = core
@@ -212,7 +214,9 @@ class CommitLoop:
             if channel := self.links.get(link):
                 channel.close("the broker has closed this link")
         for tail in batch.tails:
-            if (asker := self.tails.get(tail.id)) and not asker.done():
+            if isinstance(tail, Inspected):
+                self.inspections.hear(tail)
+            elif (asker := self.tails.get(tail.id)) and not asker.done():
                 asker.set_result(tail)
         for job in batch.changed:
             for changed in self._watchers.get(job, ()):

@@ -22,9 +22,11 @@ from tidepool.broker.ledger.interface import Ledger, Record, Term, TermLost, rea
 from tidepool.broker.recovery import Notes
 from tidepool.broker.tasks import first_of, until
 from tidepool.model.errors import Code, TidepoolError
-from tidepool.model.host_messages import Tail
+from tidepool.model.fleet import HostInfo
+from tidepool.model.host_messages import Inspect, Tail
 from tidepool.model.ids import JobId, UserName
-from tidepool.model.job import Stamp, Stream
+from tidepool.model.job import JobRecord, Stamp, Stream
+from tidepool.model.live import Answer, Question
 
 T = TypeVar("T")
 
@@ -127,6 +129,17 @@ class Leadership:
             return answer.result() if answer.done() else None
         finally:
             del commit_loop.tails[question]
+
+    async def inspect(
+        self, record: JobRecord, host: HostInfo, question: Question, *, is_patient: bool
+    ) -> Answer | None:
+        """As `Inspections.ask`, of the job's runner."""
+        commit_loop = self.commit_loop()
+
+        def send(order: Inspect) -> None:
+            commit_loop.apply(lambda core: core.sites.inspect(host, order))
+
+        return await commit_loop.inspections.ask(record, question, send, is_patient=is_patient)
 
     def would_merge(self, name: str) -> bool:
         """Not until every broker has been seen upgraded: one of 0.5.0 would delete a twin's files."""

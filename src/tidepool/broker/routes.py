@@ -20,6 +20,7 @@ from tidepool.broker.replication import handover
 from tidepool.broker.vault.leader_client import LocalCore
 from tidepool.broker.vault.process import VaultProcess
 from tidepool.broker.vault.routes import routes as vault_routes
+from tidepool.broker.web.results import result_routes
 from tidepool.broker.web.routes import page_routes
 from tidepool.model.errors import Code, Subcode, TidepoolError
 from tidepool.model.routes import REVOKE_MEMBER
@@ -64,7 +65,7 @@ class Routes:
         app.add_routes(enrolment_routes(self._leadership, self._folder, self._peers, session))
         app.add_routes(vault_routes(vault.reach, local_core.answer, self._peers.brokers))
         app.add_routes(metrics.routes(self._leadership, health.for_metrics))
-        app.add_routes(page_routes())
+        app.add_routes([*page_routes(), *result_routes(vault.reach)])
         app.router.add_get(HEALTH_PATH, health.answer)
         app.router.add_get(sites.PATH, partial(sites.serve_site, self._leadership, self._ledger.echo))
         app.router.add_post(peers.PATH, self._answer_peer)

@@ -28,6 +28,7 @@ SECTIONS: dict[str, dict[str, tuple[str, ...]]] = {
         "submit": ("submit",),
         "inspect": ("status", "history"),
         "follow": ("logs", "wait"),
+        "live": ("ps", "ls", "tail"),
         "fetch": ("fetch",),
         "control": ("edit", "cancel", "save", "hold", "release", "rerun", "remove"),
         "overview": ("hosts", "pool"),

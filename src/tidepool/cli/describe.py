@@ -1,17 +1,20 @@
 """Jobs in words."""
 
 import math
+import shlex
 import time
 from collections.abc import Iterable, Mapping
 from typing import TypeVar
 
 from tidepool.cli.text import fields, table
 from tidepool.model.costs import describe_cost, seconds_by_cause
+from tidepool.model.job import JobState
 from tidepool.model.reasons import Reason
 from tidepool.model.units import format_duration, format_size
 from tidepool.model.views import History, HolderView, InstanceView, JobView
 
 ROW_WIDTH = 60
+COMMAND_WIDTH = 400
 
 State = TypeVar("State", bound=str)
 
@@ -38,9 +41,11 @@ def details(view: JobView) -> str:
         [
             ("Array" if is_array else "Job", f"{view.id}  {view.name}".rstrip()),
             ("Row", row_of(view)),
+            ("Command", _command(view)),
             ("State", view.state),
             ("Jobs" if is_array else "Why", view.reason),
-            *([] if is_array else _progress(view)),
+            *(_array_progress(view) if is_array else _progress(view)),
+            ("Run again", f"as {', '.join(view.reruns)}" if view.reruns else None),
             ("Needs", _needs(view)),
             ("Priority", view.priority or None),
             ("At once", view.max_running and f"at most {view.max_running:,}"),
@@ -69,6 +74,7 @@ def _progress(view: JobView) -> list[tuple[str, object]]:
     return [
         ("Exit code", view.exit_code),
         ("Host", place),
+        ("Using", _using(view)),
         ("Saved", _saved(view)),
         (
             "Copies",
@@ -88,6 +94,30 @@ def _progress(view: JobView) -> list[tuple[str, object]]:
     ]
 
 
+def _array_progress(view: JobView) -> list[tuple[str, object]]:
+    left = view.seconds_left
+    return [
+        ("Each used", _used(view)),
+        ("Time left", None if left is None else f"about {format_duration(math.ceil(left))}"),
+    ]
+
+
+def _command(view: JobView) -> str:
+    text = shlex.join(view.command or ())
+    return text if len(text) <= COMMAND_WIDTH else f"{text[:COMMAND_WIDTH]}... (--json has all of it)"
+
+
+def _using(view: JobView) -> str | None:
+    if view.processes is None:
+        return view.use_unknown and f"not known. {view.use_unknown}"
+    return in_use(view.cores_in_use or 0, view.memory_in_use or 0, view.processes)
+
+
+def in_use(cores: float, memory: int, processes: int) -> str:
+    count = f"{processes:,} process{'es' * (processes != 1)}"
+    return f"{cores:.2f} cores, {format_size(memory)} of memory, {count}"
+
+
 def _draft(view: JobView) -> str | None:
     if view.draft_age_seconds is None:
         return None
@@ -98,7 +128,9 @@ def _draft(view: JobView) -> str | None:
 def _used(view: JobView) -> str:
     peaks = {"memory": view.peak_memory, "disk": view.peak_disk}
     parts = [f"{format_size(size)} of {what} at most" for what, size in peaks.items() if size]
-    return ", ".join([*parts, f"{format_duration(view.cpu_seconds)} of CPU"] if view.cpu_seconds else parts)
+    parts += [f"{format_duration(view.cpu_seconds)} of CPU"] if view.cpu_seconds else []
+    is_old = parts and view.processes is None and view.state is JobState.RUNNING
+    return ", ".join([*parts, "as last saved"] if is_old else parts)
 
 
 def _losses(view: JobView) -> str | None:

@@ -5,12 +5,14 @@ import time
 from itertools import islice
 
 import click
+from msgspec.structs import replace
 
 from tidepool.cli.describe import details, history_table, job_table
 from tidepool.cli.options import complete_job, connect, json_option, state_option, user_option
 from tidepool.cli.text import note, print_json
 from tidepool.client import Client, JobState, JobView
 from tidepool.model.limits import MAX_PAGE
+from tidepool.model.rows import filled_command
 
 ROWS = 50
 ROWS_UNDER_AN_ARRAY = 10
@@ -46,6 +48,8 @@ def status(
     while True:
         view = None if job is None else client.status(job)
         if view and not (tasks or state):
+            if user and view.command is None:
+                view = replace(view, command=filled_command(client.spec(view.id).command, view.row))
             answer = view if as_json else _summary(client, view)
             _show(answer, watch)
         else:

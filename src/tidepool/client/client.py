@@ -9,7 +9,7 @@ from typing import Self, TypeVar
 
 from msgspec import structs
 
-from tidepool.client import contents, saves
+from tidepool.client import contents, live, saves
 from tidepool.client.admin import Admin
 from tidepool.client.calls import Caller, batches, why_unsendable
 from tidepool.client.checkpoints import exported
@@ -26,7 +26,7 @@ from tidepool.client.inputs import (
 )
 from tidepool.client.progress import Progress, ignore
 from tidepool.client.transport import FOREVER, PATIENCE_SECONDS, Transport
-from tidepool.client.waiting import Waiting
+from tidepool.client.waiting import BRIEF_STATUS, Waiting
 from tidepool.model import routes
 from tidepool.model.access import Me
 from tidepool.model.errors import Code, Subcode, TidepoolError
@@ -34,6 +34,7 @@ from tidepool.model.fleet import HostInfo
 from tidepool.model.ids import CampusName, JobId, UserName, task_of
 from tidepool.model.job import JobState, Stream
 from tidepool.model.limits import MAX_PAGE
+from tidepool.model.live import FolderEntry, Processes
 from tidepool.model.routes import (
     HostsQuery,
     JobsQuery,
@@ -259,7 +260,7 @@ class Client:
         as soon as any of its jobs is held.
         """
         deadline = time.monotonic() + (FOREVER if timeout is None else timeout)
-        query, linger = StatusQuery(), 0
+        query, linger = BRIEF_STATUS, 0
         while True:
             try:
                 view = self._call(
@@ -339,6 +340,31 @@ class Client:
     def tail(self, job: JobId, stream: Stream = Stream.STDOUT, *, offset: int = 0) -> LiveTail:
         """The end of what the running instance has written past `offset`. It is not committed."""
         return self._call(routes.TAIL, TailQuery(stream, offset), job)
+
+    def ps(self, job: JobId) -> Processes:
+        """A running job's processes, and what they use."""
+        return live.ask(self._call, routes.PROCESSES, Nothing(), job)
+
+    def ls(self, job: JobId, path: str = ".") -> Iterator[FolderEntry]:
+        """What a folder of a running job holds now, in order of name."""
+        return live.entries(self._call, job, path)
+
+    def tail_file(
+        self,
+        job: JobId,
+        path: str,
+        *,
+        lines: int | None = 10,
+        follow: bool = False,
+        on_note: Callable[[str], None] = ignore,
+    ) -> Iterator[bytes]:
+        """The last lines of a running job's file as it is now, or with None all of it. It is not committed.
+
+        `follow` goes on to the job's end, through restores and outages, of which `on_note` is told.
+        """
+        if follow:
+            return iter(live.Follower(self._call, self._transport, job, path, lines, on_note))
+        return live.last_lines(self._call, job, path, lines, on_note)
 
     def fetch(
         self,

@@ -8,11 +8,13 @@ from tidepool.client.calls import Caller
 from tidepool.model import routes
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import JobId, submission_of
+from tidepool.model.job import JobState
 from tidepool.model.limits import MAX_PAGE, check_job_id
 from tidepool.model.routes import JobsQuery, StatusQuery, TasksQuery
 from tidepool.model.units import counted
 from tidepool.model.views import JobView
 
+BRIEF_STATUS = StatusQuery(state=JobState.RUNNING)  # answered at once, without a word to the job's host
 MOST_SINGLY = 8
 PAUSE_SECONDS = (0.05, 2.0)  # between looks. It grows while nothing ends.
 
@@ -55,7 +57,7 @@ class Waiting:
             raise
 
     def _status(self, job: JobId) -> JobView:
-        return self._call(routes.STATUS, StatusQuery(), job, patience=self._patience())
+        return self._call(routes.STATUS, BRIEF_STATUS, job, patience=self._patience())
 
     def _listed(self) -> Iterator[JobView]:
         by_array = defaultdict[JobId, set[JobId]](set)

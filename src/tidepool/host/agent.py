@@ -19,6 +19,7 @@ from tidepool.host.clock import WakingClock
 from tidepool.host.core import HostCore, effects, events
 from tidepool.host.inputs.cache import INPUTS_PATH, Inputs
 from tidepool.host.inputs.shared_inputs import SharedInputs
+from tidepool.host.inspection.inspector import Inspector
 from tidepool.host.instance.last_saves import wait_for_last_saves
 from tidepool.host.instance.worker import Worker
 from tidepool.host.instance.workplace import Services, Workplace
@@ -42,6 +43,7 @@ from tidepool.model.host_messages import (
     Export,
     Hello,
     Holding,
+    Inspect,
     JobOrder,
     News,
     Prepare,
@@ -116,6 +118,7 @@ class Agent:
         self._exports = Exports(
             work / "exports", self.adapter, vault, self.spawn, self.link.send, core.would_write
         )
+        self._inspector = Inspector(self._runner, self.spawn, self.link.send, mishaps)
         self._workers: dict[Ticket, Worker] = {}
         self._stocking: WeakValueDictionary[JobId, asyncio.Task[None]] = WeakValueDictionary()
         self._tasks: set[asyncio.Task[None]] = set()
@@ -159,7 +162,9 @@ class Agent:
         hello = self._core.hello(self.port, known.generation, known.stamp, self._now())
         return replace(
             hello,
-            offer=replace(hello.offer, features=(*offered_features(), *hello.offer.features)),
+            offer=replace(
+                hello.offer, can_inspect=True, features=(*offered_features(), *hello.offer.features)
+            ),
             streams=True,
             advertise=self.advertise,
         )
@@ -190,6 +195,8 @@ class Agent:
             self._exports.obey(order)
         elif isinstance(order, AskTail):
             self.spawn(self._send_tail(order))
+        elif isinstance(order, Inspect):
+            self._inspector.obey(order)
         else:
             self.tell(order)
 
@@ -251,6 +258,10 @@ class Agent:
 
     def _workers_of(self, job: JobId) -> list[Worker]:
         return [worker for worker in self._workers.values() if worker.place.job == job]
+
+    def _runner(self, job: JobId, epoch: int) -> Workplace | None:
+        worker = self._workers.get(self._core.ticket_of(job, epoch) or "")
+        return worker.place if worker else None
 
     def _now(self) -> float:
         now = self._clock.now()
@@ -342,9 +353,9 @@ class Agent:
 
     async def _send_tail(self, question: AskTail) -> None:
         offset, data = question.after, b""
-        if worker := self._workers.get(self._core.ticket_of(question.job, question.epoch) or ""):
+        if place := self._runner(question.job, question.epoch):
             with self._mishaps.containing(question.job, "reading its output"):
-                offset, data = await in_thread(worker.place.spool.tail, question.stream, question.after)
+                offset, data = await in_thread(place.spool.tail, question.stream, question.after)
         self.link.send(Tail(question.job, question.id, offset, data))
 
     def _forget(self, task: asyncio.Task[None]) -> None:

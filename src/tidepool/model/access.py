@@ -93,6 +93,7 @@ class Act(StrEnum):
     JOB_REMOVE = "job.remove"
     JOB_SPEC = "job.spec"
     JOB_LOGS = "job.logs"
+    JOB_INSPECT = "job.inspect"
     JOB_FETCH = "job.fetch"
 
 

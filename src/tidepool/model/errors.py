@@ -24,6 +24,9 @@ class Subcode(StrEnum):
 
     OUTPUT_LOST = "output_lost"
     INPUTS_GONE = "inputs_gone"
+    NOT_RUNNING = "not_running"  # the job is between instances, or over
+    NO_ANSWER = "no_answer"  # from a job's host, which may yet give one
+    NO_FILE = "no_file"  # in a running job's folders
     BROKER_RETIRED = "broker_retired"
     NAME_TAKEN = "name_taken"  # by another machine
     NAME_IN_USE = "name_in_use"  # by a host that is in touch, or was a moment ago

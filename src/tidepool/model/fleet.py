@@ -129,6 +129,7 @@ class Offer(Struct, frozen=True):
     platform: Platform | None = None  # None from a host of 0.4.0
     unsafe: str = ""  # why harm to a job could go unseen there, and the remedy
     version: str = ""  # of its agent; empty if that or its controller is 0.4.0
+    can_inspect: bool = False  # it and its controller both know `Inspect`
 
     @property
     def snapshot_platform(self) -> Platform | None:

@@ -11,6 +11,7 @@ from msgspec import Meta, Struct, field
 from tidepool.model.fleet import Offer, Peer, Room
 from tidepool.model.ids import Address, Digest, HostName, JobId, RunId, Ticket
 from tidepool.model.job import Checkpoint, CommittedSave, Ending, JobRecord, Proposal, Stamp, Stream
+from tidepool.model.live import Question
 from tidepool.model.spec import JobSpec, Origin
 
 BUSY_BEAT_SECONDS = 1.0  # for a host with an instance or a copy
@@ -351,7 +352,22 @@ class Tail(Message, frozen=True):
     data: bytes
 
 
-JobReport: TypeAlias = Holding | TransferFailed | Tail | ExportEnded
+class Inspect(Message, frozen=True):
+    """Show that instance's processes or files as they are now. Only for a host with `Offer.can_inspect`."""
+
+    job: JobId
+    id: str
+    epoch: int
+    question: Question
+
+
+class Inspected(Message, frozen=True):
+    job: JobId
+    id: str  # of the question
+    answer: bytes  # a packed `live.Answer`, which controllers need not read
+
+
+JobReport: TypeAlias = Holding | TransferFailed | Tail | Inspected | ExportEnded
 JobOrder: TypeAlias = (
     News
     | Prepare
@@ -364,6 +380,7 @@ JobOrder: TypeAlias = (
     | Abort
     | Ask
     | AskTail
+    | Inspect
     | Export
 )
 FromHost: TypeAlias = Hello | Beat | Vitals | Stocked | JobReport

@@ -25,6 +25,7 @@ from tidepool.model.fleet import CampusPlan
 from tidepool.model.ids import JOB_ID_PATTERN, CampusName, HostName, JobId, LabName
 from tidepool.model.job import JobState, Stream
 from tidepool.model.limits import MAX_PAGE
+from tidepool.model.live import FilePart, FileQuery, Folder, FolderQuery, Processes
 from tidepool.model.notices import Destinations, NotifyView
 from tidepool.model.overview import Overview
 from tidepool.model.problem import Problem
@@ -62,6 +63,7 @@ CHANGE_FORM = r"([0-9A-Za-z_-]{16,64})/([0-9]{1,18})"
 POSITION_HEADER = "Tidepool-Position"  # of the ledger: in the answer to such a change, and sent with one
 FORGOTTEN = "forgotten"  # in place of a position, if no repeat can learn what became of the change
 LINGER_HEADER = "Tidepool-Linger"  # the seconds to which a `wait` may be drawn out, with signs of life
+SIZE_HEADER = "Tidepool-Size"  # of the whole of a result, with any part of it
 ACT_AS_HEADER = "Tidepool-User"  # lets an administrator see and control that user's jobs
 
 Wait: TypeAlias = Annotated[float, Meta(ge=0, le=MAX_WAIT_SECONDS)]
@@ -116,7 +118,8 @@ class CheckpointsQuery(Request, frozen=True):
 class StatusQuery(Request, frozen=True):
     """Waits up to `wait` seconds for the job to be over, or to be in another state than `state`.
 
-    With `held`, a held job of an array ends the wait too.
+    With `held`, a held job of an array ends the wait too. With any of these, the job's host is not asked
+    what it uses.
     """
 
     wait: Wait = 0
@@ -254,6 +257,9 @@ HISTORY = Route("GET", f"{_JOB}/history", Nothing, History, "List a job's instan
 HISTORIES = Route("GET", f"{_JOB}/histories", JobsQuery, HistoryPage, "List an array's jobs' instances")
 OUTPUT = Route("GET", f"{_JOB}/output", OutputQuery, OutputPart, "Read committed output")
 TAIL = Route("GET", f"{_JOB}/tail", TailQuery, LiveTail, "Read the running instance's latest output")
+PROCESSES = Route("GET", f"{_JOB}/processes", Nothing, Processes, "List a running job's processes")
+FOLDER = Route("GET", f"{_JOB}/folder", FolderQuery, Folder, "List a running job's files as they are now")
+FILE = Route("GET", f"{_JOB}/file", FileQuery, FilePart, "Read a running job's file as it is now")
 CANCEL = Route("POST", f"{_JOB}/cancel", Nothing, Affected, "End a job or an array")
 HOLD = Route("POST", f"{_JOB}/hold", Nothing, Affected, "Stop a job or an array without saving it")
 SAVE = Route("POST", f"{_JOB}/save", SaveJobs, Saving, "Have what is running saved now, and perhaps held")

@@ -87,3 +87,11 @@ def spec_for(spec: JobSpec, row: Row) -> JobSpec:
     )
     check_spec(JobSpec(own.command, results=own.results, env=own.env))
     return own
+
+
+def filled_command(command: tuple[str, ...], row: Row | None) -> tuple[str, ...]:
+    """To show. A row that makes no valid command fails its job, which says why."""
+    try:
+        return spec_for(JobSpec(command), row).command if row else command
+    except TidepoolError:
+        return command

@@ -148,7 +148,8 @@ class JobView(Struct, frozen=True):
     gaps: tuple[Gap, ...] = ()  # output that may have been lost with the brokers' disks
     may_lack_end: bool = False  # the ledger has lost writes, and does not know how far its output had got
     checkpoint: str = EXIT  # what a checkpoint of it holds
-    # As of its last save or end, and counted as its limits are. A VM has no peaks.
+    # Counted as its limits are, and as of its last save or end unless `processes` is set. An array has
+    # the highest peaks of its jobs. A VM has none.
     peak_memory: int | None = None
     peak_disk: int | None = None
     cpu_seconds: float | None = None
@@ -160,6 +161,14 @@ class JobView(Struct, frozen=True):
     max_disk: int | None = None
     lacks_row: bool = False  # it has one, which the vault could not read
     campuses: tuple[CampusName, ...] = ()  # that it is bound to, by its own wish or its parents'
+    seconds_left: float | None = None  # of an array, by how long those of its jobs took that have succeeded
+    reruns: tuple[JobId, ...] = ()  # that run it, or some of its jobs, again
+    command: tuple[str, ...] | None = None  # with its row filled in. Lists leave it out.
+    # Of a running job, from its host, and at most 10 s old. Lists leave them out, as does a wait.
+    cores_in_use: float | None = None
+    memory_in_use: int | None = None
+    processes: int | None = None
+    use_unknown: str = ""  # why it runs, and yet has none of those three
 
     @property
     def has_held_jobs(self) -> bool:

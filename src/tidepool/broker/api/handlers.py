@@ -5,7 +5,7 @@ from typing import Any, TypeAlias
 
 from msgspec.structs import replace
 
-from tidepool.broker.api import access
+from tidepool.broker.api import access, live
 from tidepool.broker.api.batches import RawBatch, submit_batch
 from tidepool.broker.api.call import Call
 from tidepool.broker.api.notify import send_test
@@ -13,12 +13,13 @@ from tidepool.broker.api.rows import table_of, with_rows
 from tidepool.broker.core import BrokerCore
 from tidepool.broker.core.jobs.control import Control
 from tidepool.broker.departures import brokers_in
+from tidepool.broker.vault.questions import Grant
 from tidepool.broker.vault.service import Vault
 from tidepool.model import routes
 from tidepool.model.access import Act, Groups
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import UserName
-from tidepool.model.job import FINAL_STATES, JobRecord, Stream, lost_output, readable_head
+from tidepool.model.job import FINAL_STATES, JobRecord, JobState, Stream, lost_output, readable_head
 from tidepool.model.limits import checked_timezone
 from tidepool.model.overview import Overview
 from tidepool.model.routes import (
@@ -95,12 +96,21 @@ async def _status(call: Call, query: StatusQuery) -> JobView:
             view.is_over or query.state not in (None, view.state) or bool(query.held and view.has_held_jobs)
         )
 
-    view, table = await call.watch(
-        lambda core, user: (core.reports.status(user, call.subject), table_of(core, user, call.subject)),
-        lambda seen: is_news(seen[0]),
-        query.wait,
-    )
-    return (await with_rows(call, table, [view]))[0]
+    def read(core: BrokerCore, user: UserName) -> tuple[JobView, Grant | None, live.Runner | None]:
+        view = core.reports.status(user, call.subject)
+        if call.as_user is None or core.accounts.authenticate(call.token).name == user:
+            # An administrator finds it in the spec, the reading of which is audited.
+            view = replace(view, command=core.reports.spec(user, call.subject).command)
+        wants_use = view.state is JobState.RUNNING and view.counts is None and query == StatusQuery()
+        return (
+            view,
+            table_of(core, user, call.subject),
+            live.Runner.of(core, user, call.subject) if wants_use else None,
+        )
+
+    view, table, runner = await call.watch(read, lambda seen: is_news(seen[0]), query.wait)
+    [view] = await with_rows(call, table, [view])
+    return await live.with_use(call, runner, view) if runner else view
 
 
 async def _tasks(call: Call, query: routes.TasksQuery) -> JobPage:
@@ -230,6 +240,9 @@ def _members(core: BrokerCore, _user: UserName, _subject: str, _request: Nothing
 _serve(routes.STATUS, _status)
 _serve(routes.OUTPUT, _output)
 _serve(routes.TAIL, _tail)
+_serve(routes.PROCESSES, live.processes)
+_serve(routes.FOLDER, live.folder)
+_serve(routes.FILE, live.file)
 _step(routes.SUBMIT, lambda core, user, _, request: core.admission.submit(user, request))
 HANDLERS[routes.SUBMIT_BATCH] = submit_batch
 _step(routes.ABANDON_UPLOADS, _abandon_uploads)

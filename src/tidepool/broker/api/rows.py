@@ -14,7 +14,7 @@ from tidepool.files.bundle import parse_manifest
 from tidepool.model.errors import TidepoolError
 from tidepool.model.ids import Digest, JobId, UserName, task_of
 from tidepool.model.lru import LruCache
-from tidepool.model.rows import PAGE_ROWS, Row
+from tidepool.model.rows import PAGE_ROWS, Row, filled_command
 from tidepool.model.views import JobView
 
 CACHED_BYTES = 8 << 20
@@ -38,7 +38,8 @@ async def with_rows(call: Call, table: Grant | None, views: Sequence[JobView]) -
 
 
 def _with_row(view: JobView, row: Row) -> JobView:
-    return replace(view, row=row, columns=tuple(row) if any(map(str.isdigit, row)) else ())
+    command = view.command and filled_command(view.command, row)
+    return replace(view, command=command, row=row, columns=tuple(row) if any(map(str.isdigit, row)) else ())
 
 
 async def _row(call: Call, table: Grant, task: int) -> Row:

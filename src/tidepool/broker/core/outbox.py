@@ -24,7 +24,7 @@ from tidepool.broker.core.settings import Clock
 from tidepool.broker.signer import Signer
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.formats import Format
-from tidepool.model.host_messages import Tail
+from tidepool.model.host_messages import Inspected, Tail
 from tidepool.model.ids import CampusName, JobId, submission_of
 from tidepool.model.job import Stamp
 from tidepool.model.site_messages import CampusOrder, Roster, ToCampus, ToSite, Witness
@@ -50,7 +50,7 @@ class Batch:
     messages: list[tuple[LinkId, ToSite]] = field(default_factory=list)
     closes: list[LinkId] = field(default_factory=list)
     changed: set[JobId] = field(default_factory=set)  # jobs and their arrays; "17.*" for all of 17's tasks
-    tails: list[Tail] = field(default_factory=list)  # runners' answers to `Sites.ask_tail`
+    tails: list[Tail | Inspected] = field(default_factory=list)  # runners' answers to questions
 
 
 @dataclass
@@ -216,7 +216,7 @@ class Outbox:
         self._parcels.clear()  # what follows must come after the roster, and by the new routes
         self._post.append((link, roster))
 
-    def hand_over(self, tail: Tail) -> None:
+    def hand_over(self, tail: Tail | Inspected) -> None:
         self._batch.tails.append(tail)
 
     def close(self, link: LinkId) -> None:

@@ -19,7 +19,7 @@ from tidepool.broker.core.settings import Clock
 from tidepool.model import site_messages
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.fleet import HostInfo
-from tidepool.model.host_messages import AskTail, Holding, News, Prepare, Tail, Transfer
+from tidepool.model.host_messages import AskTail, Holding, Inspect, Inspected, News, Prepare, Tail, Transfer
 from tidepool.model.ids import CampusName, HostName, JobId, UserName
 from tidepool.model.job import JobRecord, Stamp, Stream
 from tidepool.model.site_messages import (
@@ -152,12 +152,20 @@ class Sites:
 
     def ask_tail(self, user: UserName, job: JobId, question: str, stream: Stream, after: int) -> bool:
         """Whether there is a runner to ask. Its answer, if one comes, is in `Batch.tails` under that id."""
-        runner = self._storage.for_owner(user, job).runner
-        host = self._directory.usable(runner.host) if runner else None
-        if runner is None or host is None or host.campus not in self._outbox.routes:
+        record = self._storage.for_owner(user, job)
+        runner, host = record.runner, self.runner_in_reach(record)
+        if runner is None or host is None:
             return False
         self._outbox.send(host.campus, Tell(host.name, AskTail(job, question, runner.epoch, stream, after)))
         return True
+
+    def inspect(self, host: HostInfo, order: Inspect) -> None:
+        """The answer comes as a tail's does."""
+        self._outbox.send(host.campus, Tell(host.name, order))
+
+    def runner_in_reach(self, record: JobRecord) -> HostInfo | None:
+        host = self._directory.usable(record.runner.host) if record.runner else None
+        return host if host and host.campus in self._outbox.routes else None
 
     def _refuse_copy(self, member: Member, hello: SiteHello) -> None:
         """The link of a controller that has died soon falls silent, and a copy's original goes on beating."""
@@ -230,7 +238,7 @@ class Sites:
         if lost_save:
             self._lost_saves.take_back(job, lost_save, [host], campus)
         record = self._storage.record(job)
-        if isinstance(heard.report, Tail):
+        if isinstance(heard.report, Tail | Inspected):
             if record and record.runner and record.runner.host == host.name:
                 self._outbox.hand_over(heard.report)
         elif record and (keeper := looked_after_by(record)):

@@ -1,0 +1,1 @@
+"""Shows a running job's processes and files, and changes nothing of it."""
