@@ -27,6 +27,22 @@ groups:
           summary: "The leader does not hear from {{ $labels.broker }}."
           remedy: Start it again, or replace it, before another fails.
 
+      - alert: TidepoolDataOnOneDisk
+        expr: max(tidepool_ledger_disks) < 2
+        for: 1h
+        labels: { severity: ticket }
+        annotations:
+          summary: One broker's disk alone has the latest jobs, output and results.
+          remedy: Start the other brokers, or join more.
+
+      - alert: TidepoolBackupOld
+        expr: time() - max(tidepool_backup_time_seconds) > 86400
+        for: 1h
+        labels: { severity: ticket }
+        annotations:
+          summary: No backup has been taken for a day.
+          remedy: See `systemctl status tidepool-backup` on a broker, or run `tidepool backup take`.
+
       - alert: TidepoolVaultLagging
         expr: min by (broker) (tidepool_vault_lagging) == 1
         for: 30m

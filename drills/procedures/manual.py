@@ -133,7 +133,7 @@ def halt(pool: Machines, users: Users, *, accepts_loss: bool) -> None:
     pool.kill("broker1")
     pool.swap_data("broker1", other)
     if accepts_loss:
-        users.accept_loss(since, is_salvaged=False)
+        users.accept_loss(since)
     pool.start("broker1")
     with pool.kills():
         pool.await_broker("halts", lambda health: "has lost writes" in health["state"])
@@ -161,8 +161,9 @@ def restore(pool: Machines, users: Users, *, salvages: bool) -> None:
     users.await_progress()
     pool.stop(*pool.brokers)
     salvage = [f"--salvage={pool.set_aside(broker)}" for broker in list(pool.brokers)]
-    users.accept_loss(since, is_salvaged=salvages)
-    pool.step("backup", "restore", backup, folder, *salvage * salvages)
+    if not salvages:  # otherwise all that was acknowledged is owed
+        users.accept_loss(since)
+    pool.step("backup", "restore", backup, folder, *(salvage if salvages else ["--backup-only"]))
     pool.hand_out((folder / "admin.toml").read_text())
     pool.brokers = ["broker1"]
     pool.start("broker1")

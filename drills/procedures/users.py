@@ -85,7 +85,7 @@ class Users:
                 raise WrongAnswer("the pool takes no jobs, or saves none")
             time.sleep(0.05)
 
-    def accept_loss(self, since: float, *, is_salvaged: bool) -> None:
+    def accept_loss(self, since: float) -> None:
         """Call it while the brokers are stopped. Their ledger goes back to then."""
         self._lost = since, time.monotonic()
         for job in self.jobs:
@@ -95,7 +95,7 @@ class Users:
                 continue
             elif job.sent_at + job.length < time.monotonic():
                 job.owed = Owed.THE_JOB
-            elif not is_salvaged:
+            else:
                 job.owed = Owed.ALL_BUT_GAPS
 
     def _work(self, stream: int) -> None:

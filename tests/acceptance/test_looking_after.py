@@ -99,7 +99,7 @@ def test_a_backup_of_three_brokers_restores_what_it_held_and_reuses_no_id(up, tm
 
     world.pool.kill(*brokers)
     shutil.rmtree(chosen)
-    world.run("backup", "restore", backup, chosen)
+    world.run("backup", "restore", backup, chosen, "--backup-only")
     world.pool.start(*brokers)  # the other two by mistake, with their later ledgers
     assert "no job" in world.run("status", lost, check=False).stderr
     assert [line.split() for line in world.run("logs", done).stdout.splitlines()] == lines
@@ -133,6 +133,7 @@ def test_jobs_carry_on_from_their_latest_saves_after_a_restore(up, tmp_path, sal
         world.until(lambda: not any(map(world.pool.process, world.pool.select(world.hosts))))
         world.pool.start(*world.hosts)
     old = world.node(broker).rename(tmp_path / "old")
+    shutil.rmtree(old / "data/ledger")  # so that the saves must come back from the other nodes
     world.run("backup", "restore", backup, world.node(broker), *["--salvage", old] * salvage)
     world.pool.start(broker)
     world.status(queued, lambda view: view.saved_checkpoint >= latest[queued])

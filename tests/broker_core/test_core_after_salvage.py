@@ -1,50 +1,17 @@
 """What a restore has brought back outlasts a release, a drain and a second restore."""
 
+import msgspec
 import pytest
+from msgspec.structs import replace
 
 from tests.broker_core import test_core_cancellations as cancellations
 from tests.broker_core.harness import Pool
-from tests.broker_core.test_core_lost_ends import restore, salvage, save
+from tests.broker_core.test_core_lost_ends import restore, roll_forward, save
 from tests.broker_core.test_core_trust import Witnessed, give_back
-from tidepool.broker.backup.old_ledgers import learn_from, ledgers_after
 from tidepool.broker.backup.restore import _recovered
-from tidepool.broker.ledger.checksum import with_checksum
-from tidepool.broker.ledger.sqlite import create
-from tidepool.broker.replication.storage import Storage
 from tidepool.model import site_messages as site
-from tidepool.model.job import Cause
+from tidepool.model.job import Cause, JobState
 from tidepool.model.reasons import Reason
-
-
-def ended_since_a_backup(*outcome):
-    pool = Pool()
-    save(pool, job := pool.running())
-    backup = list(pool.ledger.items())
-    assert not pool.save(job) and not pool.end(job, *outcome)
-    return pool, job, backup, pool.record(job).output
-
-
-def is_held_with(pool, job, output):
-    view = pool.status(job)
-    return (view.state, view.output, view.may_lack_end) == ("held", output, False)
-
-
-def test_a_second_salvage_keeps_an_ended_jobs_output():
-    pool, job, backup, output = ended_since_a_backup()
-    salvage(pool, backup)
-    salvage(pool, backup)
-    assert is_held_with(pool, job, output)
-
-
-async def test_a_salvage_that_was_forgotten_can_be_made_up(tmp_path):
-    pool, job, backup, output = ended_since_a_backup()
-    for folder in (folders := [tmp_path / "original", tmp_path / "restored"]):
-        (file := Storage(folder / "data").sqlite).parent.mkdir(parents=True, exist_ok=True)
-        create(file, with_checksum(pool.ledger.items()))
-        restore(pool, backup)
-    for ledger in await ledgers_after(backup, folders, tmp_path):
-        learn_from(ledger, pool.core)
-    assert is_held_with(pool, job, output)
 
 
 def test_a_job_that_a_controller_has_only_as_ended_is_not_taken_for_unfinished():
@@ -55,11 +22,17 @@ def test_a_job_that_a_controller_has_only_as_ended_is_not_taken_for_unfinished()
 
 
 @pytest.mark.parametrize("is_cancelled", [False, True])
-def test_a_release_that_starts_nothing_erases_nothing(is_cancelled):
-    pool, job, backup, _ = ended_since_a_backup()
-    salvage(pool, backup)
-    before = pool.record(job)
+def test_a_release_that_starts_nothing_erases_no_end_that_0_5_1_salvaged(is_cancelled):
+    pool = Pool()
+    last = save(pool, job := pool.running())
+    assert not pool.end(job)
+    saved = replace(last.saved, output=last.output)
+    before = replace(pool.record(job), state=JobState.HELD, has_lost_end=True, saved=saved, results=None)
+    pool.ledger[f"job/{job}"] = msgspec.msgpack.encode(before)
+    pool.restart()
+    pool.connect("north", "south")
     pool.core.control.release("ada", job)
+    assert pool.record(job).output == last.output
     if is_cancelled:
         pool.core.control.cancel("ada", job)
     else:
@@ -71,8 +44,11 @@ def test_a_release_that_starts_nothing_erases_nothing(is_cancelled):
 
 @pytest.mark.parametrize(("outcome", "copies"), [((), 0), ((Cause.TIME_LIMIT, None), 1)])
 def test_a_drain_counts_the_checkpoint_of_a_failed_job_that_the_vault_never_had(outcome, copies):
-    pool, _, backup, _ = ended_since_a_backup(*outcome)
-    salvage(pool, backup)
+    pool = Pool()
+    save(pool, job := pool.running())
+    backup = list(pool.ledger.items())
+    assert not pool.save(job) and not pool.end(job, *outcome)
+    roll_forward(pool, backup)
     assert pool.core.drainer.set("north-b1", True).copies == copies
 
 
@@ -111,9 +87,9 @@ def test_an_old_copy_does_not_stand_for_a_job_that_the_salvaged_ledger_saw_end()
     job = pool.running()
     backup, outlived = list(pool.ledger.items()), save(pool, job)
     assert not pool.save(job) and not pool.end(job)
-    salvage(pool, backup)
-    record = give_back(pool, job, outlived)
-    assert (record.state, record.saved) == ("queued", None)
+    ended = pool.record(job)
+    roll_forward(pool, backup)
+    assert give_back(pool, job, outlived) == ended
 
 
 @pytest.mark.parametrize("is_salvaged", [True, False])
@@ -126,5 +102,8 @@ def test_every_instance_since_the_backup_counts_against_the_time_limit(is_salvag
     pool.core.control.release("ada", job)
     assert pool.open("north", 1) == [job] and not pool.claim(job, "north-a1")
     copy = save(pool, job)
-    salvage(pool, backup) if is_salvaged else restore(pool, backup, site.KnownSave(job, copy, ("north-b1",)))
+    if is_salvaged:
+        roll_forward(pool, backup)
+    else:
+        restore(pool, backup, site.KnownSave(job, copy, ("north-b1",)))
     assert pool.record(job).ran_seconds == 2 * copy.saved.ran_seconds

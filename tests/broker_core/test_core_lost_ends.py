@@ -1,13 +1,11 @@
 """A restored ledger does not know which of its jobs have ended since."""
 
-import msgspec
 import pytest
 from msgspec.structs import replace
 
 from tests.broker_core.harness import SIGNER, Pool
 from tests.broker_core.test_core_absent_holders import HOSTS
 from tests.broker_core.test_core_trust import give_back, hello_of, lose_saves
-from tidepool.broker.backup.old_ledgers import learn_from
 from tidepool.broker.backup.restore import _recovered
 from tidepool.broker.core.accounts.storage import LOST_JOBS
 from tidepool.broker.core.recovery import cancellations
@@ -93,35 +91,23 @@ def test_a_cancellation_does_not_hide_that_output_may_be_lost():
     assert pool.status(job).may_lack_end
 
 
-def salvage(pool, backup):
-    """No controller says anything."""
-    later = LedgerRows(pool.ledger.items())
-    pool.ledger = {key: value for key, value in _recovered(backup, [], 0) if key != "doubt/pool"}
+def roll_forward(pool, backup):
+    """To the ledger as it stands. No controller says anything."""
+    later = list(pool.ledger.items())
+    pool.ledger = {key: value for key, value in _recovered(later, [], 0, backup) if key != "doubt/pool"}
     pool.restart()
-    learn_from(later, pool.core)
     pool.connect("north", "south")
 
 
-def test_the_old_ledger_names_the_latest_save_and_its_holders_that_joined_since():
+def test_a_controller_need_not_have_heard_of_the_last_write_of_an_old_ledger():
     pool = Pool()
-    job = pool.running()
-    backup = [row for row in pool.ledger.items() if not row[0].endswith(("/north-b1", "/north-c1"))]
-    latest = save(pool, job)
-    salvage(pool, backup)
-    assert (pool.record(job).saved, pool.record(job).holders) == (latest.saved, ("north-b1", "north-c1"))
-
-
-def test_the_old_ledger_gives_an_ended_job_all_its_output_until_it_is_released():
-    pool = Pool()
-    last = save(pool, job := pool.running())
-    backup = list(pool.ledger.items())
-    assert not pool.end(job)
-    output = pool.record(job).output
-    salvage(pool, backup)
-    view = pool.status(job)
-    assert (view.state, view.output, view.may_lack_end) == ("held", output, False)
-    pool.core.control.release("ada", job)
-    assert (pool.record(job).output, pool.record(job).gaps) == (last.output, ())
+    stamp, backup = pool.core.stamp(), list(pool.ledger.items())
+    job = pool.submit()
+    pool.ledger = dict(_recovered(list(pool.ledger.items()), [], 0, backup))
+    pool.restart()
+    for campus in ("north", "south"):
+        pool.core.sites.connect(f"{campus}-site", replace(hello_of(campus, stamp, []), lacks_list=False))
+    assert not pool.core.trust.explain() and pool.record(job).state == "queued"
 
 
 @pytest.mark.parametrize("are_joins_logged", [False, True])
@@ -136,18 +122,6 @@ def test_jobs_go_on_by_themselves_only_if_the_lost_ledger_logged_who_joined(are_
         pool.report(campus, *hosts)
     pool.wait(5)
     assert (pool.record(job).state == "held") != are_joins_logged
-
-
-def test_a_salvaged_ledger_of_0_3_gives_back_its_unsigned_saves():
-    pool = Pool()
-    job = pool.running()
-    backup, latest = list(pool.ledger.items()), save(pool, job)
-    record = replace(pool.record(job), saved=replace(latest.saved, mac=""))
-    later = LedgerRows((pool.ledger | {f"job/{job}": msgspec.msgpack.encode(record)}).items())
-    pool.ledger = dict(_recovered(backup, [], 0))
-    pool.restart()
-    learn_from(later, pool.core)
-    assert (pool.record(job).saved, pool.record(job).holders) == (latest.saved, record.holders)
 
 
 @pytest.mark.parametrize("copy_comes_first", [False, True])
@@ -190,11 +164,9 @@ def test_limits_that_were_raised_after_the_last_save_come_back(is_salvaged):
     pool.core.control.hold("ada", job)
     pool.core.control.release("ada", job, ReleaseRequest(time_limit=3600.0))
     pool.flush()
-    later, record = LedgerRows(pool.ledger.items()), pool.record(job)
+    record = pool.record(job)
     if is_salvaged:
-        pool.ledger = dict(_recovered(backup, [], 0))
-        pool.restart()
-        learn_from(later, pool.core)
+        roll_forward(pool, backup)
     else:
         restore(pool, backup, site.KnownSave(job, record.committed(record.saved), record.holders))
     assert pool.record(job).time_limit == 3600
@@ -247,11 +219,11 @@ def lose_a_release(pool, job, *, is_salvaged=False):
     pool.core.control.release("ada", job, ReleaseRequest(cores=2, time_limit=3600.0))
     pool.flush()
     hello = hello_of("north", pool.core.stamp(), pool.core._outbox.withdrawals.values())
-    later, pool.ledger = LedgerRows(pool.ledger.items()), dict(_recovered(backup, [], 0))
-    pool.restart()
     if is_salvaged:
-        learn_from(later, pool.core)
+        roll_forward(pool, backup)
     else:
+        pool.ledger = dict(_recovered(backup, [], 0))
+        pool.restart()
         pool.core.sites.connect("north-site", hello)
     pool.flush()
 

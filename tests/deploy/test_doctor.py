@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 from tidepool.local import doctor
 from tidepool.net.identity import Role
+from tidepool.node import service
 from tidepool.node.create import write_settings
 from tidepool.node.folder import Folder
 
@@ -66,5 +67,8 @@ def test_systemd_accepts_the_units(tmp_path):
         text = (UNITS / unit.name).read_text()
         assert "\nKillMode=mixed\n" in text
         unit.write_text(text.replace("/usr/local/bin/tidepool", sys.executable))  # it must exist
+    for name in service.BACKUP_UNITS:
+        units.append(unit := tmp_path / name)
+        unit.write_text((UNITS / name).read_text().replace("/usr/local/bin/tidepool", sys.executable))
     done = subprocess.run(["systemd-analyze", "verify", *units], capture_output=True, text=True)
     assert (done.returncode, "tidepool-" in done.stderr) == (0, False), done.stderr

@@ -12,7 +12,7 @@ from tidepool.node.checked_file import write_checked
 
 def test_a_broker_needs_the_restored_one_until_that_has_filled_its_vault(brokers, tmp_path, monkeypatch):
     def awaited(name):
-        def read(*arguments):
+        def read(*arguments, **_):
             raise LookupError(arguments[-1])
 
         monkeypatch.setattr(take, "Reader", read)

@@ -174,7 +174,7 @@ def test_cold_jobs_outlast_failovers_wiped_disks_and_backups_and_can_be_removed(
     pool.eventually(lambda: in_etcd()[1] == 0 and in_etcd()[0] < 100_000)
     pool.pool.kill(*pool.names)
     shutil.rmtree(folder)
-    tidepool("backup", "restore", tmp_path / "backup", folder)
+    tidepool("backup", "restore", tmp_path / "backup", folder, "--backup-only")
     pool.pool.start("broker1")
     pool.wait_until_ready("broker1")
     check("broker1")

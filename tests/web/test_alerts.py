@@ -55,6 +55,12 @@ def test_a_checkpoint_in_fewer_than_two_labs_raises_a_ticket(expect, protection)
     expect("TidepoolCopiesNotRepaired", series, {"50m": False, "70m": protection.endswith("_lab")})
 
 
+def test_one_disk_and_a_missing_backup_raise_tickets(expect):
+    expect("TidepoolDataOnOneDisk", {"ledger_disks": "3x9 1x90"}, {"60m": False, "80m": True})
+    taken = {"backup_time_seconds": "0x1510 90600x20"}
+    expect("TidepoolBackupOld", taken, {"24h": False, "1505m": True, "1520m": False})
+
+
 def of_damage(counts, times):
     return {'ledger_damage{broker="a"}': counts, 'ledger_damage_time_seconds{broker="a"}': times}
 

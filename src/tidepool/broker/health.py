@@ -1,6 +1,7 @@
 """Whether a broker is ready, and if not, what it waits for."""
 
 import asyncio
+import time
 from contextlib import suppress
 from typing import NoReturn
 
@@ -8,6 +9,7 @@ from aiohttp import web
 
 from tidepool.broker import metrics, peers
 from tidepool.broker.api.requests import age_of
+from tidepool.broker.last_backup import LastBackup, read_last_backup, risks
 from tidepool.broker.leadership import Leadership
 from tidepool.broker.ledger_service import LedgerService
 from tidepool.broker.recovery import Notes
@@ -23,6 +25,7 @@ from tidepool.node.folder import Folder
 
 HEALTH_SECONDS = 1.5
 VERIFY_SECONDS = 0.7
+BACKUP_POLL_SECONDS = 0.5
 
 
 class Health:
@@ -68,8 +71,9 @@ class Health:
         if ready and doubt:  # which can last as long as most desktops are off
             warnings += ("The pool takes no jobs yet. The leader's state in `tidepool brokers` says why.",)
         name, address = self._folder.name, self._folder.address
+        at_risk = risks(self._last_backup(), list(self._peers.brokers()), time.time()) if led else ()
         return json_response(
-            BrokerHealth(name, leading, ready, state, lagging, warnings, address, is_verifying)
+            BrokerHealth(name, leading, ready, state, lagging, warnings, address, is_verifying, at_risk)
         )
 
     def is_led(self) -> bool:
@@ -88,7 +92,14 @@ class Health:
         found = {address: (each.damage, each.damaged_at) for address, each in self._peers.reports.items()}
         found[self._folder.address] = len(self._peers.damage), self._peers.damaged_at
         damage = {name: found.get(address, (0, 0.0)) for name, address in self._peers.brokers().items()}
-        return metrics.Brokers(self._folder.name, in_touch, self._lagging(), damage)
+        return metrics.Brokers(
+            self._folder.name, in_touch, self._lagging(), damage, self._ledger_disks(), self._last_backup().at
+        )
+
+    async def follow_backups(self) -> NoReturn:
+        while True:
+            self._peers.last_backup = await asyncio.to_thread(read_last_backup, self._folder.data)
+            await asyncio.sleep(BACKUP_POLL_SECONDS)
 
     async def follow_vault(self) -> NoReturn:
         notes = Notes(self._folder)
@@ -120,6 +131,17 @@ class Health:
                 lagging, warnings = await self._vault.reach(Vault.health, age, sorted(self._peers.brokers()))
                 return tuple(sorted(lagging)), warnings
         return tuple(sorted(self._peers.brokers())), []
+
+    def _last_backup(self) -> LastBackup:
+        others = (each.last_backup for each in self._peers.reports.values())
+        return max((self._peers.last_backup, *others), key=lambda each: each.at)
+
+    def _ledger_disks(self) -> int:
+        """The brokers that take each new write, as the leader sees them."""
+        if self._ledger.is_in_sqlite:
+            return len(self._peers.brokers()) - len(self._mirrors_behind())
+        current = self._peers.brokers().values()
+        return 1 + sum(each.standing.voting for at, each in self._peers.reports.items() if at in current)
 
     def _has_sqlite_ledger(self) -> bool:
         """Its own, or a mirror that misses no write."""

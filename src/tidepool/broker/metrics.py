@@ -43,6 +43,8 @@ class Brokers:
     in_touch: Mapping[str, bool]
     lagging_vaults: Sequence[str]
     damage: Mapping[str, tuple[int, float]] = field(default_factory=dict)  # how often, and when last
+    ledger_disks: int = 1
+    backed_up_at: float = 0.0
 
 
 @dataclass(frozen=True, slots=True, eq=False)
@@ -131,6 +133,8 @@ def _of_brokers(brokers: Brokers) -> Iterator[Metric]:
         "ledger_damage", "Times that it found its ledger damaged, since it started", lambda b: damage[b][0]
     )
     yield each("ledger_damage_time_seconds", "When it last did, or 0", lambda broker: damage[broker][1])
+    yield _gauge("ledger_disks", "Brokers that take each write to the ledger", brokers.ledger_disks)
+    yield _gauge("backup_time_seconds", "When the last backup was taken, or 0", brokers.backed_up_at)
 
 
 def _gauge(name: str, meaning: str, value: float) -> Metric:

@@ -15,6 +15,7 @@ import msgspec
 from aiohttp import web
 from msgspec import Struct
 
+from tidepool.broker.last_backup import LastBackup
 from tidepool.broker.replication.cold_start import Rest
 from tidepool.broker.room import lack_of_room
 from tidepool.broker.tasks import first_success
@@ -99,6 +100,7 @@ class Report(Struct, frozen=True):
     logs_joins: bool = False  # of hosts, as 0.5.0 did not
     disk_size: int = 0
     inside: Address | None = None  # see `Member`
+    last_backup: LastBackup = LastBackup()
 
 
 def read_roster(folder: Folder) -> Roster:
@@ -122,6 +124,7 @@ class BrokerPeers:
         self.standing = Standing()
         self.leading = False
         self.disk_size = 0
+        self.last_backup = LastBackup()  # of those taken here
         self.inside: Address | None = None
         self.disk_trouble = ""
         self.vault_run = ""
@@ -427,6 +430,7 @@ class BrokerPeers:
             logs_joins=True,
             disk_size=self.disk_size,
             inside=self.inside,
+            last_backup=self.last_backup,
         )
 
     def _adopt(self, heard: Roster) -> None:

@@ -107,6 +107,7 @@ class Broker:
                 self._ledger.echo.run(),
                 self._ledger.mirror.keep_scrubbing(),
                 self._health.follow_vault(),
+                self._health.follow_backups(),
                 self._vault.watch_disk(self._peers.others_can_serve),
                 self._vault.run(self._local_core, self._peers.brokers),
                 tls.keep_renewed_by(partial(renew_own, self._folder, lambda: self._peers.enrolled)),

@@ -3,6 +3,7 @@
 import signal
 from collections.abc import Coroutine
 from datetime import UTC, datetime
+from itertools import count
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
@@ -16,6 +17,7 @@ from tidepool.model.views import Role
 from tidepool.node.folder import ADMIN_FILE, Folder, writing_in
 
 if TYPE_CHECKING:
+    from tidepool.broker.backup.folder import BackupFolder
     from tidepool.broker.backup.summary import Summary
 
 _backup = click.argument("place", metavar="BACKUP", type=click.Path(file_okay=False, path_type=Path))
@@ -43,21 +45,54 @@ def take(directory: Path, place: Path, set_aside: Path | None = None) -> None:
 
     BACKUP is a new folder, or an earlier backup to bring up to date. It holds the pool's keys.
     """
+    _take(Folder.load(directory, Role.BROKER), place, set_aside)
+
+
+@backup.command()
+@directory_argument
+@click.argument("backups", metavar="FOLDER", type=click.Path(exists=True, file_okay=False, path_type=Path))
+def rotate(directory: Path, backups: Path) -> None:
+    """Keep FOLDER/latest up to date, as the timer does.
+
+    If that has something which the pool has lost, it becomes FOLDER/previous, and a new one is taken.
+    """
+    from tidepool.broker.backup.rotation import LATEST, PREVIOUS, begin_anew, reserve_for
+    from tidepool.broker.backup.take import HasMore, keeps_the_ledger
+    from tidepool.node.running import locked
+
+    broker = Folder.load(directory, Role.BROKER)
+    if not keeps_the_ledger(broker):
+        click.echo("The pool's first broker takes the backups, until there are three.")
+        return
+    with writing_in(backups), locked(backups, "Another backup"):
+        reserve = reserve_for(backups, broker.data)
+        try:
+            _take(broker, backups / LATEST, reserve=reserve)
+        except HasMore:
+            note(f"The last backup has something that the pool lacks. It is kept as {backups / PREVIOUS}.")
+            begin_anew(backups)
+            _take(broker, backups / LATEST, reserve=reserve)
+
+
+def _take(broker: Folder, place: Path, set_aside: Path | None = None, reserve: int = 0) -> None:
     from tidepool.broker.backup.folder import BackupFolder
     from tidepool.broker.backup.set_aside import back_up_set_aside
     from tidepool.broker.backup.take import take_backup
+    from tidepool.broker.last_backup import note_backup
     from tidepool.node.running import locked
 
-    broker, target = Folder.load(directory, Role.BROKER), BackupFolder(place)
+    target = BackupFolder(place, reserve)
     with writing_in(place):
         target.prepare()
     with target.written_as_its_owner(), locked(place, "Another backup"), target.left_to_its_owner():
         if set_aside:
-            with locked(directory, "The broker"):
+            with locked(broker.path, "The broker"):
                 summary = _run(back_up_set_aside(broker, set_aside, target))
         else:
             summary = _run(take_backup(broker, target))
         click.echo(f"Backed up {_described(summary)}.")
+    if not set_aside:
+        note_backup(broker.data, place, summary.taken_at)
     _fail_if_lacking(summary)
 
 
@@ -81,8 +116,9 @@ def verify(place: Path) -> None:
     metavar="OLD",
     multiple=True,
     type=click.Path(exists=True, file_okay=False, path_type=Path),
-    help="Take unfinished jobs' later output from an old broker's folder. Repeat it for each.",
+    help="An old broker's folder that is not beside DIR. Repeat it for each.",
 )
+@click.option("--backup-only", is_flag=True, help="Go back to the backup, and read no old broker's folder.")
 @click.option(
     "--revoke-tokens",
     is_flag=True,
@@ -90,22 +126,31 @@ def verify(place: Path) -> None:
 )
 @service_option
 def restore(
-    place: Path, directory: Path, salvage: tuple[Path, ...], revoke_tokens: bool, service: bool
+    place: Path,
+    directory: Path,
+    salvage: tuple[Path, ...],
+    backup_only: bool,
+    revoke_tokens: bool,
+    service: bool,
 ) -> None:
     """Make DIR a lone broker's folder from a backup.
 
-    Stop every broker first. What happened after the backup is lost, except saves that hosts give back,
-    cancellations and revocations that controllers repeat, and output that you salvage.
+    Stop every broker first. It goes on to the latest ledger and files in the pool's old brokers' folders:
+    DIR itself, which is moved aside, those beside it, and those that you name.
     """
     from tidepool.broker.backup.folder import BackupFolder
     from tidepool.broker.backup.restore import restore_backup
     from tidepool.client.deployment import write_admin_file
 
+    if backup_only and salvage:
+        raise click.UsageError("--backup-only reads no folder, so leave out --salvage.")
+    source, directory = BackupFolder(place), directory.absolute()
     with making(Role.BROKER, directory, service):
+        olds = _old_folders(source, directory, salvage)
         summary = _run(
-            restore_backup(BackupFolder(place), directory.absolute(), salvage, revokes_tokens=revoke_tokens)
+            restore_backup(source, directory, [] if backup_only else olds, revokes_tokens=revoke_tokens)
         )
-        click.echo(f"Restored {_described(summary)}.")
+        click.echo(f"Restored {_reached(summary)}.")
         broker = Folder.load(directory)
         write_admin_file(broker)
         click.echo(f"The pool's nodes and users will look for it at {broker.address}.")
@@ -139,6 +184,40 @@ def merge(place: Path, directory: Path) -> None:
     click.echo(f"Read {_described(summary)}. Start {broker.name}, and the pool takes in those that it lost.")
 
 
+def _old_folders(source: "BackupFolder", directory: Path, named: tuple[Path, ...]) -> list[Path]:
+    """The old brokers' folders, once any that is in `directory` has been moved aside."""
+    import uvloop
+
+    from tidepool.broker.backup.old_ledgers import folders_near
+    from tidepool.broker.backup.restore import require_stopped
+
+    taken = source.read()
+    found = folders_near(directory, taken.pool_keys.authority)
+    olds = {each.resolve(): each for each in (*found, *named)}
+    if directory in found and not (directory.is_symlink() or directory.is_mount()):
+        uvloop.run(require_stopped(taken.records))
+        del olds[directory.resolve()]
+        names = (Path(f"{directory}.old-{number}") for number in count(1))
+        aside = directory.rename(next(name for name in names if not name.exists()))
+        click.echo(f"Moved the old folder to {aside}.")
+        olds[aside] = aside
+    return list(olds.values())
+
+
+def _reached(summary: "Summary") -> str:
+    if not summary.rolled_from:
+        return f"{_described(summary)}. No later ledger was read, so it has reached that moment"
+    return (
+        f"{counted(summary.jobs, 'job')} and {format_size(summary.vault_bytes)} of files. It has gone on "
+        f"from the backup to the last write in {' and '.join(map(str, summary.rolled_from))}, and so has "
+        f"reached {_moment(summary.taken_at)} or later"
+    )
+
+
+def _moment(at: float) -> str:
+    return f"{datetime.fromtimestamp(at, UTC):%Y-%m-%d %H:%M:%S} UTC"
+
+
 def _run(work: Coroutine[Any, Any, "Summary"]) -> "Summary":
     import uvloop
 
@@ -155,6 +234,8 @@ def _run(work: Coroutine[Any, Any, "Summary"]) -> "Summary":
     ):
         for name in names:
             note(f"Warning: {what} {name}.")
+    for warning in summary.warnings:
+        note(f"Warning: {warning}")
     if jobs := summary.unexported:
         note(
             f"Warning: The backup lacks the checkpoints of {counted(len(jobs), 'failed or cancelled job')}, "
@@ -175,5 +256,5 @@ def _fail_if_lacking(summary: "Summary") -> None:
 def _described(summary: "Summary") -> str:
     return (
         f"{counted(summary.jobs, 'job')} and {format_size(summary.vault_bytes)} of files, as "
-        f"{summary.broker} had them at {datetime.fromtimestamp(summary.taken_at, UTC):%Y-%m-%d %H:%M:%S} UTC"
+        f"{summary.broker} had them at {_moment(summary.taken_at)}"
     )

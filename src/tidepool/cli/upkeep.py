@@ -120,7 +120,8 @@ def brokers(wait: bool, timeout: float | None, as_json: bool) -> None:
         for address, each in found.items()
     )
     click.echo(table(("BROKER", "ADDRESS", "VAULT", "STATE"), rows))
-    for warning in dict.fromkeys(warning for each in found.values() if each for warning in each.warnings):
+    warnings = (text for each in found.values() if each for text in (*each.warnings, *each.risks))
+    for warning in dict.fromkeys(warnings):
         click.echo(f"Warning: {warning}")
     troubles = _unsettled(found)
     click.echo(

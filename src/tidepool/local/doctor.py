@@ -107,7 +107,12 @@ async def _ledger(http: aiohttp.ClientSession, broker: Address) -> list[Finding]
     except (OSError, aiohttp.ClientError, msgspec.DecodeError):
         return []
     troubles = (*(() if health.ready else (health.state,)), *health.warnings)
-    return [Finding("Ledger", False, trouble) for trouble in troubles]
+    return [*(Finding("Ledger", False, trouble) for trouble in troubles), *map(risk_finding, health.risks)]
+
+
+def risk_finding(risk: str) -> Finding:
+    """A pool on one disk or without backups works, and may be meant so."""
+    return Finding("Stored data", True, risk, is_warning=True)
 
 
 async def _sandbox(folder: Path) -> Finding:

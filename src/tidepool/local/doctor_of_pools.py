@@ -1,11 +1,11 @@
-"""`tidepool doctor` for an administrator: the jobs that an upgrade or a lab's retirement would strand."""
+"""`tidepool doctor` for an administrator: jobs that an upgrade would strand, and data that is at risk."""
 
 import asyncio
 from collections.abc import AsyncIterator
 
 from tidepool.client import Client
 from tidepool.client.config import client_file
-from tidepool.local.doctor import ANSWER_SECONDS, Finding
+from tidepool.local.doctor import ANSWER_SECONDS, Finding, risk_finding
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.upkeep import PlatformView
 
@@ -19,6 +19,9 @@ async def examine_pool() -> AsyncIterator[Finding]:
         with Client(patience=ANSWER_SECONDS) as client:
             for platform in await asyncio.to_thread(client.admin.platforms):
                 yield _finding(platform)
+            brokers = filter(None, (await asyncio.to_thread(client.admin.broker_health)).values())
+            for risk in dict.fromkeys(risk for each in brokers for risk in each.risks):
+                yield risk_finding(risk)
     except TidepoolError as error:
         if error.code is not Code.FORBIDDEN:
             yield Finding("Saved jobs", False, f"Cannot ask the pool: {error.message}")

@@ -106,3 +106,4 @@ class BrokerHealth(Struct, frozen=True):
     warnings: tuple[str, ...] = ()  # damage that it has mended, and copies of folders that are running
     address: str = ""  # that it advertises
     is_verifying: bool = False  # it was asked to verify all its files, and has not finished
+    risks: tuple[str, ...] = ()  # of the whole pool: an old backup, and data that rests on one disk

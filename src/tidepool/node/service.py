@@ -23,6 +23,7 @@ JOIN_UNIT = "tidepool-join.service"  # only the package has it
 POLKIT_RULE = Path("/etc/polkit-1/rules.d/50-tidepool.rules")
 DBUS_POLICY = Path("/etc/dbus-1/system.d/tidepool-dbus.conf")
 HOST_HELPERS = ("tidepool-privacy.service", "tidepool-reserve.service")
+BACKUP_UNITS = ("tidepool-backup.timer", "tidepool-backup.service")
 # They do not run as root, and look at their clients' or their victims' processes.
 PROCESS_READERS = tuple(
     f"{name}.service" for name in ("polkit", "rtkit-daemon", "earlyoom", "systemd-oomd", "colord", "geoclue")
@@ -40,8 +41,12 @@ def is_packaged() -> bool:
 
 
 def unit_text(role: Role) -> str:
-    """It runs the Tidepool that is running now."""
-    text = (files("tidepool.node") / "units" / unit_name(role)).read_text()
+    return _text_of(unit_name(role))
+
+
+def _text_of(name: str) -> str:
+    """That unit, made to run the Tidepool that is running now."""
+    text = (files("tidepool.node") / "units" / name).read_text()
     return text.replace(_USUAL_PROGRAM, f'"{_program()}"')
 
 
@@ -127,6 +132,9 @@ def is_the_services(folder: Path) -> bool:
 
 def _write_files(role: Role) -> None:
     write_file(UNITS / unit_name(role), unit_text(role).encode(), 0o644)
+    for name in BACKUP_UNITS if role is Role.BROKER else ():
+        if not (UNITS / name).is_symlink():  # it was masked
+            write_file(UNITS / name, _text_of(name).encode(), 0o644)
     if role is Role.HOST:
         if POLKIT_RULE.parent.is_dir():
             write_file(POLKIT_RULE, (files("tidepool.node") / "units" / POLKIT_RULE.name).read_bytes(), 0o644)
@@ -135,7 +143,8 @@ def _write_files(role: Role) -> None:
 
 def _remove_files(role: Role) -> None:
     """A unit that was masked stays so."""
-    for each in (UNITS / unit_name(role), *((POLKIT_RULE, *_files_for_jobs()) if role is Role.HOST else ())):
+    others = {Role.HOST: [POLKIT_RULE, *_files_for_jobs()], Role.BROKER: [UNITS / x for x in BACKUP_UNITS]}
+    for each in (UNITS / unit_name(role), *others.get(role, ())):
         if not each.is_symlink():
             each.unlink(missing_ok=True)
         if each.parent.name.endswith(".service.d"):

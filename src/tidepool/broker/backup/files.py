@@ -50,13 +50,17 @@ class Inventory:
         self.core = BrokerCore(records, "backup", Signer(keys.secret), now=0.0, wall=0.0)
         self.needs: list[Need] = []
         self.only_partial: set[Need] = set()  # of jobs that were cut short, and had printed nothing
+        self.of_jobs: dict[JobId, Need] = {}
+        self.last_event_at = 0.0  # the latest submission, save or end
         for job in self._jobs():
+            self.last_event_at = max(self.last_event_at, *_times_of(job))
             if job.output != Output() or _files_of(job):
                 record = job if isinstance(job, JobRecord) else self.core.storage.for_owner(job.user, job.id)
                 need = Need(
                     Namespace.of_job(job.user, record.files_under), job.output, _files_of(job), job.gaps
                 )
                 self.needs.append(need)
+                self.of_jobs[job.id] = need
                 if job.output == Output() and not job.results:
                     self.only_partial.add(need)
         for name, inputs in LedgerRows(records).rows(Table.INPUTS, Inputs):
@@ -101,8 +105,9 @@ class Reader:
         brokers: Mapping[str, Address],
         voters: Mapping[str, Address],
         salvaged_to: str = "",
+        reserve: int = 0,
     ) -> None:
-        self.disk = Disk(directory, reserve=0)
+        self.disk = Disk(directory, reserve)
         self.found: dict[Need, Found] = {}
         self._replicas = Replicas(
             self.disk, VaultPeers("", lambda: brokers, Lines(session)), self._not_stored
@@ -174,6 +179,12 @@ class Reader:
 
     def _not_stored(self, _name: str, _namespace: Namespace, _began: float) -> None:
         raise TidepoolError(Code.UNFIT_MACHINE, "The backup's disk is full, or cannot be written.")
+
+
+def _times_of(job: JobView | JobRecord) -> list[float]:
+    if isinstance(job, JobRecord):
+        return [job.saved.at if job.saved else 0.0]
+    return [job.submitted_at, job.saved_at or 0.0, job.ended_at or 0.0]
 
 
 def _files_of(job: JobView | JobRecord) -> Bundle | None:

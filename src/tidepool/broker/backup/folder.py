@@ -74,8 +74,9 @@ def _entries(tops: list[Path]) -> Iterator[tuple[os.stat_result, Path | str, int
 
 
 class BackupFolder:
-    def __init__(self, path: Path) -> None:
+    def __init__(self, path: Path, reserve: int = 0) -> None:
         self.path = path
+        self.reserve = reserve  # bytes of its disk that taking it must leave free
         self.vault = path / "vault"
         self._format = path / "format"
         self._pool = path / "pool"

@@ -1,86 +1,170 @@
-"""Reads the ledgers in old brokers' folders, for the saves, ends and withdrawals that a backup lacks."""
+"""Rolls a backup's ledger forward to the latest that old brokers' folders still have.
 
-import logging
+Ledgers that went separate ways, as when a restore was made without a folder that has since turned up, are
+merged. See journal/rolling-forward.md.
+"""
+
 import shutil
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager, suppress
+from dataclasses import dataclass, field
 from pathlib import Path
 from tempfile import TemporaryDirectory
+from typing import NamedTuple
 
 from tidepool.broker.backup.folder import given_back
-from tidepool.broker.core import BrokerCore
-from tidepool.broker.core.jobs.stored_jobs import StoredJobs
-from tidepool.broker.core.schema import LedgerRows, Table
+from tidepool.broker.core.jobs.records import SUBMISSION_COUNTER
+from tidepool.broker.core.recovery.merging import merge
+from tidepool.broker.core.schema import LedgerRows, SkippedNumbers, Table
 from tidepool.broker.ledger import cold
-from tidepool.broker.ledger.checksum import position
+from tidepool.broker.ledger.checksum import position, terms
 from tidepool.broker.ledger.interface import LedgerDamaged, Record
 from tidepool.broker.replication.lineage import has, last_write
-from tidepool.broker.replication.storage import Storage
+from tidepool.broker.replication.storage import Storage, set_aside_name
 from tidepool.broker.vault.disk import Disk
 from tidepool.broker.vault.namespace import Namespace
-from tidepool.model.errors import TidepoolError
-from tidepool.model.views import Member
+from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.withdrawals import Withdrawal
 from tidepool.node.folder import Layout
 
-_UNREADABLE = (TidepoolError, LedgerDamaged, OSError)
-
-log = logging.getLogger(__name__)
+UNREADABLE = (TidepoolError, LedgerDamaged, OSError)
 
 
-async def ledgers_after(backup: list[Record], folders: Sequence[Path], scratch: Path) -> list[LedgerRows]:
-    """Of each history that went on from the backup, the latest first. A restore begins another."""
-    found: list[list[Record]] = []
+class OldLedger(NamedTuple):
+    folder: Path | None  # None for the backup's own
+    records: list[Record]
+
+
+@dataclass
+class Rolled:
+    records: list[Record]
+    folders: list[Path] = field(default_factory=list)  # whose ledgers are in `records`
+    owed: list[Withdrawal] = field(default_factory=list)  # made in other ledgers, and to be repeated
+    used_sequence: int = 0  # by any ledger that was read
+    warnings: list[str] = field(default_factory=list)
+
+
+async def roll_forward(backup: list[Record], folders: Sequence[Path], scratch: Path) -> Rolled:
+    rolled, sound = Rolled(backup), [OldLedger(None, backup)]
     for folder in folders:
-        try:
-            with TemporaryDirectory(dir=scratch) as copy:
-                records = await _read(Layout(folder).data, Path(copy))
-        except _UNREADABLE as error:
-            log.warning("The ledger in %s cannot be read, and is left out: %s", folder, error)
+        for records in await _ledgers_in(folder, scratch, rolled.warnings):
+            if terms(records).keys().isdisjoint(terms(backup)):
+                rolled.warnings.append(f"The ledger in {folder} shares no history with the backup.")
+                continue
+            own = cold.without_files(records)
+            rolled.used_sequence = max(
+                rolled.used_sequence, position(records), LedgerRows(own).floors().sequence
+            )
+            if has(backup, last_write(records)):
+                continue
+            try:
+                sound.append(OldLedger(folder, await _with_cold_files(records, folders)))
+            except UNREADABLE:
+                rolled.owed += _logged_in(own, Table.WITHDRAWAL)
+                rolled.warnings.append(
+                    f"Part of the ledger in {folder} was in the vault, and no folder has it. Only its "
+                    "cancellations and revocations are kept."
+                )
+    _join(rolled, _tips(sound))
+    rolled.owed = sorted({*rolled.owed, *_logged_in(rolled.records, Table.OWED)}, key=lambda w: w.number)
+    rolled.records = [each for each in rolled.records if not each[0].startswith(Table.OWED.key(""))]
+    return rolled
+
+
+def _tips(ledgers: list[OldLedger]) -> list[OldLedger]:
+    """Those that no other has gone on from or merged, by ascending job ids."""
+    tips: list[OldLedger] = []
+    for ledger in sorted(ledgers, key=lambda each: position(each.records), reverse=True):
+        if not any(has(each.records, last_write(ledger.records)) for each in tips):
+            tips.append(ledger)
+    merged = {name for each in tips for name in LedgerRows(each.records).raw(Table.MERGED)}
+    unmerged = [each for each in tips if set_aside_name(each.records) not in merged]
+    return sorted(unmerged or tips, key=lambda each: _last_id(each.records))
+
+
+def _join(rolled: Rolled, tips: list[OldLedger]) -> None:
+    """Begins from one that has all of the backup, which `rolled` holds."""
+    heirs = [each for each in tips if has(each.records, last_write(rolled.records))] or tips
+    base = next((each for each in heirs if all(_can_take(each.records, x.records) for x in heirs)), heirs[0])
+    rolled.records, rolled.folders = base.records, [base.folder] if base.folder else []
+    for other in (each for each in tips if each is not base):
+        if not _can_take(rolled.records, other.records):
+            rolled.warnings.append(
+                f"The ledger in {other.folder} was given up before the backup, and is left."
+            )
             continue
-        if records and has(records, last_write(backup)):
-            found.append(records)
-    latest: list[list[Record]] = []
-    for records in sorted(found, key=position, reverse=True):
-        if not any(has(each, last_write(records)) for each in latest):
-            latest.append(records)
-    return list(map(LedgerRows, latest))
+        ledger: dict[str, bytes | None] = dict(rolled.records)
+        for writes in merge(rolled.records, other.records, set_aside_name(other.records)):
+            ledger |= writes
+        rolled.records = [(key, value) for key, value in ledger.items() if value is not None]
+        rolled.folders += [other.folder] if other.folder else []
 
 
-def learn_from(later: LedgerRows, core: BrokerCore) -> None:
-    """Controllers are heard all the same, since a disk cannot show that it is the latest."""
-    jobs = StoredJobs(later)
-    for number in core.lost_saves.unfinished():
-        if (submission := jobs.submission(number)) and submission.limits:
-            core.lost_saves.take_limits(number, submission.limits)
-        for record in filter(None, jobs.records(number).values()):
-            for holder in filter(None, (later.row(Table.MEMBER, name, Member) for name in record.holders)):
-                core.sites.readmit(holder)
-            core.sites.hear_of(record)
-    core.trust.repeat_lost([each for _, each in later.rows(Table.WITHDRAWAL, Withdrawal)])
+def _can_take(ours: list[Record], theirs: list[Record]) -> bool:
+    """A merge brings back only the jobs whose ids this ledger has skipped, or has not come to."""
+    last = _last_id(theirs)
+    return last >= _last_id(ours) or SkippedNumbers(LedgerRows(ours)).has(SUBMISSION_COUNTER, last + 1)
 
 
-async def _read(data: Path, copy: Path) -> list[Record]:
-    """From a copy, since reading a ledger changes its files."""
-    with suppress(shutil.Error, FileNotFoundError):  # its spare may be sound
-        shutil.copytree(data / "ledger", copy / "ledger", copy_function=shutil.copyfile)
-    for path in copy.rglob("*"):
-        path.chmod(0o700)
-    if not (salvage := await Storage(copy).salvage({})):
+def _last_id(records: list[Record]) -> int:
+    return LedgerRows(records).row(Table.COUNTER, SUBMISSION_COUNTER, int) or 0
+
+
+def _logged_in(records: list[Record], table: Table) -> list[Withdrawal]:
+    return [each for _, each in LedgerRows(records).rows(table, Withdrawal)]
+
+
+async def _ledgers_in(folder: Path, scratch: Path, warnings: list[str]) -> list[list[Record]]:
+    """The folder's own, and any that it has set aside. They are read from a copy, which reading changes."""
+    if not (files := Layout(folder).data / "ledger").is_dir():
         return []
+    try:
+        with TemporaryDirectory(dir=scratch) as copy:
+            with suppress(shutil.Error):  # a file that cannot be read may have a sound spare
+                shutil.copytree(files, Path(copy, "ledger"), copy_function=shutil.copyfile)
+            for path in Path(copy).rglob("*"):
+                path.chmod(0o700)
+            storage = Storage(Path(copy))
+            storage.on_damage = lambda what: warnings.append(f"In {folder}, {what}.")
+            found = [await storage.salvage({}), *storage.set_aside().values()]
+    except UNREADABLE as error:
+        warnings.append(f"The ledger in {folder} cannot be read: {error}")
+        return []
+    return [each.records for each in found if each]
 
+
+async def _with_cold_files(records: list[Record], folders: Sequence[Path]) -> list[Record]:
     async def read_file(name: str) -> bytes:
         namespace = Namespace.of_ledger_file(name)
-        return vault.get(namespace, namespace.upload[0])
+        for folder in filter(has_vault, folders):
+            with suppress(*UNREADABLE), opened_vault(folder) as vault:
+                return vault.get(namespace, namespace.upload[0])
+        raise TidepoolError(Code.NOT_FOUND, f"No folder has {name}.")
 
-    with suppress(*_UNREADABLE), opened_vault(data) as vault:
-        return await cold.whole(salvage.records, read_file)
-    return cold.without_files(salvage.records)
+    return await cold.whole(records, read_file)
+
+
+def has_vault(folder: Path) -> bool:
+    return (Layout(folder).data / "vault").is_dir()
+
+
+def is_a_brokers(folder: Path) -> bool:
+    return has_vault(folder) or (Layout(folder).data / "ledger").is_dir()
+
+
+def folders_near(path: Path, authority: str) -> list[Path]:
+    """The pool's brokers' folders among `path` and those beside it, which is where one is moved aside."""
+    found = []
+    for folder in sorted(path.parent.iterdir()) if path.parent.is_dir() else ():
+        with suppress(OSError, UnicodeError):
+            if Layout(folder).credentials.authority.read_text() == authority and is_a_brokers(folder):
+                found.append(folder)
+    return found
 
 
 @contextmanager
-def opened_vault(data: Path) -> Iterator[Disk]:
+def opened_vault(folder: Path) -> Iterator[Disk]:
     """Whatever opening it makes is left to the folder's owner."""
-    path = data / "vault"
+    path = Layout(folder).data / "vault"
     with given_back(path.resolve().parent, [path.resolve().name], path / "users"):
         yield Disk(path)

@@ -1,14 +1,15 @@
 """Verifies a backup, and makes a lone broker's folder of it.
 
-Its ledger has gone back in time, so it is recovered (rule 15) before any broker can answer from it. The other
-brokers are retired, because a cold start would prefer their disks to it. The pool then grows again as usual.
+Its ledger is the latest that the backup or an old broker's folder has. That may still lack writes, so it is
+recovered (rule 15) before any broker can answer from it. The other brokers are retired, because a cold start
+would prefer their disks to it. The pool then grows again as usual.
 """
 
 import asyncio
 import os
 import secrets
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Collection, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import aclosing, contextmanager, nullcontext, suppress
 from pathlib import Path
@@ -21,7 +22,8 @@ from tidepool.broker.backup.checkpoints import SalvagedCheckpoints, labels_in
 from tidepool.broker.backup.editing import LedgerEditor
 from tidepool.broker.backup.files import Inventory, Need, Reader
 from tidepool.broker.backup.folder import Backup, BackupFolder
-from tidepool.broker.backup.old_ledgers import learn_from, ledgers_after, opened_vault
+from tidepool.broker.backup.missing import account_for_files
+from tidepool.broker.backup.old_ledgers import UNREADABLE, has_vault, is_a_brokers, opened_vault, roll_forward
 from tidepool.broker.backup.summary import Summary, summarise
 from tidepool.broker.core import recover
 from tidepool.broker.core.accounts.storage import LOST_JOBS
@@ -30,7 +32,7 @@ from tidepool.broker.core.outbox import WITHDRAWAL_COUNTER
 from tidepool.broker.core.recovery.acceptance import NUMBERS_PER_ERA
 from tidepool.broker.core.recovery.trust import review_of
 from tidepool.broker.core.schema import ONLY, Halt, LedgerRows, SkippedNumbers, Table
-from tidepool.broker.ledger.checksum import last_term_was_checked, with_checksum
+from tidepool.broker.ledger.checksum import last_term_was_checked, position, with_checksum
 from tidepool.broker.ledger.interface import Record
 from tidepool.broker.ledger.sqlite import create
 from tidepool.broker.peers import read_roster
@@ -46,6 +48,7 @@ from tidepool.files import blobs
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.job import EPOCHS_PER_ERA, FINAL_STATES, SEQUENCES_PER_ERA
 from tidepool.model.views import Member, Role
+from tidepool.model.withdrawals import Withdrawal
 from tidepool.net.addresses import split_address
 from tidepool.node.create import complete, has_files, write_key
 from tidepool.node.enrolment import Enrolled
@@ -76,12 +79,11 @@ async def restore_backup(
     if has_files(path):
         raise TidepoolError(Code.CONFLICT, f"{path} is not empty. Move it aside, or name a new folder.")
     for old in salvage:
-        if not (Layout(old).data / "vault").is_dir():
-            raise TidepoolError(Code.INVALID, f"{old} has no vault. Name an old broker's folder.")
+        if not is_a_brokers(old):
+            raise TidepoolError(Code.INVALID, f"{old} has no vault or ledger. Name an old broker's folder.")
     backup = source.read()
     inventory = Inventory(backup.records, backup.pool_keys)
-    brokers = inventory.core.members.of_role(Role.BROKER)
-    await asyncio.gather(*(_require_stopped(broker) for broker in brokers if not broker.revoked))
+    await require_stopped(backup.records)
     with source.left_to_its_owner():
         return await _restore(source, backup, inventory, path, salvage, revokes_tokens)
 
@@ -116,28 +118,28 @@ async def _restore(
     revokes_tokens: bool,
 ) -> Summary:
     await _read_whole(source, backup, inventory)
-    brokers = inventory.core.members.of_role(Role.BROKER)
-    others = [broker for broker in brokers if broker.name != backup.broker.name]
     layout, signer = Layout(path), Signer(backup.pool_keys.secret)
     write_key(path, backup.key)
-    vault = Disk(layout.data / "vault")
-    later = await ledgers_after(backup.records, salvage, layout.data)
-    salvaged = await asyncio.to_thread(_last_sequence_of, later, salvage, signer)
-    records = _with_skip(_recovered(backup.records, others, max(salvaged, source.restored_sequence())))
+    vault, vaults = Disk(layout.data / "vault"), list(filter(has_vault, salvage))
+    rolled = await roll_forward(backup.records, salvage, layout.data)
+    await require_stopped(rolled.records)
+    others = [broker for broker in _brokers_in(rolled.records) if broker.name != backup.broker.name]
+    labelled = await asyncio.to_thread(_last_sequence_of, vaults, signer)
+    used = max(rolled.used_sequence, labelled, source.restored_sequence())
+    own = Table.MEMBER.key(backup.broker.name)  # which may have been revoked since
+    records = list((dict(rolled.records) | {key: row for key, row in backup.records if key == own}).items())
+    records = _with_skip(_recovered(records, others, used, backup.records))
     source.note_restored(LedgerRows(records).floors().sequence)
 
     summary = await _read_whole(source, backup, inventory, copy_to=vault)
-    checkpoints = SalvagedCheckpoints(records, signer, vault)
-    for old in salvage:
-        with opened_vault(Layout(old).data) as disk:
-            missed = await asyncio.to_thread(_salvage, disk, vault, inventory, summary.lost)
-            await asyncio.to_thread(checkpoints.copy_from, disk)
-        summary.unsalvaged.extend(f"{namespace} in {old}" for namespace in missed)
-    records, missed = await asyncio.to_thread(checkpoints.finish)
-    summary.unsalvaged.extend(map(str, missed))
-    if salvage and summary.lost:
-        summary = replace(summary, lost=await _still_lost(layout.data / "vault", inventory, summary.lost))
-    records, token = _with_new_token(records, signer, revokes_tokens, later)
+    if salvage:
+        later = Inventory(records, backup.pool_keys)
+        wanted = {*summary.lost, *(str(need.namespace) for need in set(later.needs) - set(inventory.needs))}
+        records, missed = await asyncio.to_thread(_salvage_all, records, vaults, vault, later, wanted, signer)
+        records, summary = await account_for_files(records, vault.directory, backup, inventory)
+        warnings = [*rolled.warnings, *summary.warnings]
+        summary = replace(summary, unsalvaged=missed, rolled_from=rolled.folders, warnings=warnings)
+    records, token = _with_new_token(records, signer, revokes_tokens, rolled.owed)
     create(Storage(layout.data).sqlite, with_checksum(records))
     write_file(layout.settings, backup.settings.encode(), 0o644)
     retired = tuple(broker.name for broker in others)
@@ -148,14 +150,14 @@ async def _restore(
     return summary
 
 
-def _last_sequence_of(ledgers: Sequence[LedgerRows], folders: Sequence[Path], signer: Signer) -> int:
+def _last_sequence_of(folders: Sequence[Path], signer: Signer) -> int:
     """Only an earlier era's saves are taken back, and a copy of a backup lacks the note of a restore."""
-    sequences = [each.floors().sequence for each in ledgers]
+    sequences = [0]
     for folder in folders:
-        with opened_vault(Layout(folder).data) as disk:
+        with suppress(*UNREADABLE), opened_vault(folder) as disk:
             epochs = (label.save.saved.checkpoint.epoch for _, label in labels_in(disk, signer))
             sequences += (each // EPOCHS_PER_ERA * SEQUENCES_PER_ERA for each in epochs)
-    return max(sequences, default=0)
+    return max(sequences)
 
 
 async def _read_whole(
@@ -205,19 +207,30 @@ def _is_as_taken(backup: Backup, need: Need, reader: Reader) -> bool:
     return not (lost or (in_gaps and (disk.damage_in_pack(namespace) or disk.set_aside(namespace))))
 
 
-async def _still_lost(vault: Path, inventory: Inventory, lost: list[str]) -> list[str]:
-    needs = [need for need in inventory.needs if str(need.namespace) in lost]
-    async with aiohttp.ClientSession() as session, aclosing(Reader(vault, session, {}, {})) as reader:
-        failed = await reader.read(needs)
-    return sorted(str(need.namespace) for need in needs if need in failed or reader.found[need].lost)
+def _salvage_all(
+    records: list[Record],
+    folders: list[Path],
+    new: Disk,
+    inventory: Inventory,
+    wanted: set[str],
+    signer: Signer,
+) -> tuple[list[Record], list[str]]:
+    """Returns the ledger with the checkpoints that only the vaults knew of, and what could not be read."""
+    checkpoints, missed = SalvagedCheckpoints(records, signer, new), list[str]()
+    for folder in folders:
+        with opened_vault(folder) as old:
+            missed += (f"{namespace} in {folder}" for namespace in _salvage(old, new, inventory, wanted))
+            checkpoints.copy_from(old)
+    records, torn = checkpoints.finish()
+    return records, [*missed, *map(str, torn)]
 
 
-def _salvage(old: Disk, new: Disk, inventory: Inventory, lost: list[str]) -> list[Namespace]:
-    """Copies unfinished jobs' later output, and what is `lost`. Returns those it could not read whole."""
+def _salvage(old: Disk, new: Disk, inventory: Inventory, wanted: Collection[str]) -> list[Namespace]:
+    """Copies the `wanted` namespaces, and unfinished jobs' output. Returns those it could not read whole."""
     logged, missed = old.packer.unreplayed(), []
     for namespace in sorted({*old.namespaces(), *logged}, key=str):
         record = inventory.core.storage.record(namespace.name) if namespace.section is Section.JOBS else None
-        if (not record or record.state in FINAL_STATES) and str(namespace) not in lost:
+        if (not record or record.state in FINAL_STATES) and str(namespace) not in wanted:
             continue
         in_log = {blobs.name_of(blob[: blobs.HEADER_BYTES]): blob for blob in logged.get(namespace, ())}
         digests, is_all = old.in_sight(namespace)
@@ -244,6 +257,14 @@ def _salvage(old: Disk, new: Disk, inventory: Inventory, lost: list[str]) -> lis
     return missed
 
 
+def _brokers_in(records: list[Record]) -> list[Member]:
+    return [each for _, each in LedgerRows(records).rows(Table.MEMBER, Member) if each.role is Role.BROKER]
+
+
+async def require_stopped(records: list[Record]) -> None:
+    await asyncio.gather(*(_require_stopped(broker) for broker in _brokers_in(records) if not broker.revoked))
+
+
 async def _require_stopped(broker: Member) -> None:
     try:
         async with asyncio.timeout(KNOCK_SECONDS):
@@ -256,24 +277,28 @@ async def _require_stopped(broker: Member) -> None:
     )
 
 
-def _recovered(records: list[Record], retired: list[Member], used_sequence: int) -> list[Record]:
+def _recovered(
+    records: list[Record], retired: list[Member], used_sequence: int, backup: list[Record] | None = None
+) -> list[Record]:
+    """`backup` is what `records` were rolled forward from. Only its last write has surely been heard of."""
+    backup, earlier = backup or records, LedgerRows(records).row(Table.HALT, ONLY, Halt)
+    used_sequence = max(used_sequence, earlier.shown_sequence if earlier else 0)
     ledger: dict[str, bytes | None] = dict(records)
     for broker in retired:
         ledger[Table.MEMBER.key(broker.name)] = msgspec.msgpack.encode(replace(broker, revoked=True))
     halt = (Table.HALT.key(ONLY), msgspec.msgpack.encode(Halt(used_sequence, "It was restored.")))
     for writes in recover([*records, halt]):
         ledger.update(writes)
-    ledger.update(review_of(records, is_logged=last_term_was_checked(records)))
+    ledger.update(review_of(records, is_logged=last_term_was_checked(backup), seen=position(backup)))
     return [(key, value) for key, value in ledger.items() if value is not None]
 
 
 def _with_new_token(
-    records: list[Record], signer: Signer, revokes_others: bool, later: Sequence[LedgerRows] = ()
+    records: list[Record], signer: Signer, revokes_others: bool, owed: Sequence[Withdrawal] = ()
 ) -> tuple[list[Record], str]:
     core = (editor := LedgerEditor(records, signer)).core
     core.trust.issue_admin_token()
-    for ledger in later:  # only now, as it may have revoked every other administrator
-        learn_from(ledger, core)
+    core.trust.repeat_lost(list(owed))  # only now, as they may revoke every other administrator
     if revokes_others:
         core.trust.revoke_all_tokens()
     assert core.accounts.rescue_token

@@ -1,3 +1,5 @@
+from pathlib import Path
+
 from msgspec import Struct
 
 from tidepool.broker.backup.files import Inventory, Reader
@@ -5,7 +7,7 @@ from tidepool.broker.backup.folder import Backup
 
 
 class Summary(Struct, frozen=True):
-    taken_at: float
+    taken_at: float  # after a roll forward, the time of the last event that the ledger records
     broker: str
     jobs: int
     vault_bytes: int
@@ -13,6 +15,8 @@ class Summary(Struct, frozen=True):
     with_gaps: list[str]  # and those that lack output since an earlier restore
     unsalvaged: list[str] = []  # and those of which an old folder could not give everything
     unexported: list[str] = []  # jobs that are over, whose checkpoints were still only on hosts
+    rolled_from: list[Path] = []  # the old folders whose ledgers were later than the backup
+    warnings: list[str] = []
 
 
 def summarise(backup: Backup, inventory: Inventory, reader: Reader) -> Summary:

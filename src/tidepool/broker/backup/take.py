@@ -42,6 +42,13 @@ MOST_PASSES = 20
 STAMP_SECONDS = 4 * SITE_BEAT_SECONDS
 
 
+class HasMore(TidepoolError):
+    """The earlier backup has something that the pool lacks, so it is not brought up to date."""
+
+    def __init__(self, message: str) -> None:
+        super().__init__(Code.CONFLICT, message)
+
+
 async def take_backup(broker: Folder, target: BackupFolder) -> Summary:
     """An earlier backup in `target` is brought up to date, and stays whole until that is done."""
     free = shutil.disk_usage(target.path).free if target.path.exists() else inf
@@ -83,14 +90,16 @@ async def _take(broker: Folder, target: BackupFolder) -> Summary:
     keys, files = broker.pool_keys(), broker.credentials
     earlier = target.read() if target.is_complete else None
     if earlier and earlier.pool_keys.secret != keys.secret:
-        raise TidepoolError(Code.CONFLICT, f"{target.path} is a backup of another pool. Name a new folder.")
+        raise HasMore(f"{target.path} is a backup of another pool. Name a new folder.")
     roster = read_roster(broker)
     routes = {name: broker.route_to(address) for name, address in roster.brokers.items()}
     its_voters = voters(broker.name, routes, roster.replicated)
     salvaged_to = "" if (broker.data / HAS_SALVAGE_FILE).exists() else keys.salvaged_to
     async with (
         client_session(client_context(files), broker.source_ip) as session,
-        aclosing(Reader(target.vault, session, routes, its_voters, salvaged_to)) as reader,
+        aclosing(
+            Reader(target.vault, session, routes, its_voters, salvaged_to, reserve=target.reserve)
+        ) as reader,
     ):
         missed_before: set[Namespace] = set()
         for _ in range(MOST_PASSES):
@@ -120,8 +129,7 @@ async def _take(broker: Folder, target: BackupFolder) -> Summary:
             if old.namespace in needs and all(
                 [await reader.hides(each, old) for each in needs[old.namespace]]
             ):
-                raise TidepoolError(
-                    Code.CONFLICT,
+                raise HasMore(
                     f"The pool has lost output of {old.namespace} that {target.path} still has, so that is "
                     "left as it was. Keep it, and name a new folder.",
                 )
@@ -162,16 +170,20 @@ def _require_progress(ledger: LedgerRows, earlier: Backup | None, path: Path) ->
         if ledger.floors() != old.floors() or any(
             terms.get(term, 0) < last for term, last in old.rows(Table.TERM, int)
         ):
-            raise TidepoolError(
-                Code.CONFLICT,
+            raise HasMore(
                 f"The pool has lost writes or been recovered since {path} was taken, so that may hold what "
                 "the pool lacks. Name a new folder.",
             )
 
 
+def keeps_the_ledger(broker: Folder) -> bool:
+    """The second of two has only a mirror."""
+    return not broker.brokers or read_roster(broker).replicated
+
+
 async def _read_ledger(broker: Folder) -> list[Record]:
     roster = read_roster(broker)
-    if broker.brokers and not roster.replicated:
+    if not keeps_the_ledger(broker):
         raise TidepoolError(
             Code.INVALID, f"{broker.name} does not keep the ledger. Run this on the pool's first broker."
         )

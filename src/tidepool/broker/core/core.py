@@ -29,6 +29,7 @@ from tidepool.broker.core.placement.drains import Drainer
 from tidepool.broker.core.placement.survey import Surveyor
 from tidepool.broker.core.placement.uplinks import UplinkDivider
 from tidepool.broker.core.recovery.labels import Labels
+from tidepool.broker.core.recovery.lost_files import LostFiles
 from tidepool.broker.core.recovery.lost_saves import LostSaves
 from tidepool.broker.core.recovery.trust import LedgerTrust
 from tidepool.broker.core.recovery.unheard_hosts import UnheardHosts
@@ -113,6 +114,7 @@ class BrokerCore:
             outbox, accounts, members, self.control, witnesses, unheard, lost_saves, signer, clock
         )
         self.labels = Labels(jobs, lost_saves, exports)
+        self.lost_files = LostFiles(outbox, jobs)
         self.sites = Sites(
             outbox,
             members,

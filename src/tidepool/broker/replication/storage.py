@@ -116,8 +116,7 @@ class Storage:
         return {path: kept for path in set_aside_in(self.directory.parent) if (kept := self._kept(path))}
 
     def put_aside(self, salvage: Salvage) -> Path:
-        term, sequence = last_write(salvage.records)
-        _write(path := self.directory / f"set-aside-{sequence}-{term.partition('/')[2]}", salvage)
+        _write(path := self.directory / set_aside_name(salvage.records), salvage)
         return path
 
     def has_set_aside(self) -> bool:
@@ -295,6 +294,11 @@ def read_salvage(path: Path) -> Salvage:
         if kept.checksum in (None, _checksum_of(kept.disk)):
             return kept
     raise LedgerDamaged("it does not match its checksum")
+
+
+def set_aside_name(records: list[Record]) -> str:
+    term, sequence = last_write(records)
+    return f"set-aside-{sequence}-{term.partition('/')[2]}"
 
 
 def set_aside_in(data: Path) -> set[Path]:

@@ -81,11 +81,15 @@ def past_lost_files(chance: int) -> dict[str, bytes]:
 
 
 def review_of(
-    records: list[tuple[str, bytes]], *, is_logged: bool, is_after_halt: bool = False
+    records: list[tuple[str, bytes]], *, is_logged: bool, is_after_halt: bool = False, seen: int | None = None
 ) -> dict[str, bytes]:
-    """To write with the recovery of that ledger. Releases before 0.4.0 logged no withdrawals."""
+    """To write with the recovery of that ledger. Releases before 0.4.0 logged no withdrawals.
+
+    `seen` is a write that controllers had time to hear of, if they may not have heard of the last.
+    """
     snapshot = LedgerRows(records)
     sequence = max((each for _, each in snapshot.rows(Table.TERM, int)), default=0)
+    sequence = sequence if seen is None else min(sequence, seen)
     if halt := snapshot.row(Table.HALT, ONLY, Halt):  # its own last writes may be ones that nobody saw
         sequence = min(sequence, halt.shown_sequence)
     earlier = snapshot.row(Table.DOUBT, ONLY, Doubt) or Doubt()

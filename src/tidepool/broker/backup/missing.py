@@ -1,0 +1,87 @@
+"""Finds the files that a rolled-forward ledger names and the restored vault lacks, and has it say so."""
+
+from contextlib import aclosing
+from pathlib import Path
+
+import aiohttp
+import msgspec
+from msgspec.structs import replace
+
+from tidepool.broker.backup.editing import LedgerEditor
+from tidepool.broker.backup.files import Inventory, Need, Reader
+from tidepool.broker.backup.folder import Backup
+from tidepool.broker.backup.summary import Summary, summarise
+from tidepool.broker.core.schema import Inputs, LedgerRows, Table
+from tidepool.broker.ledger.interface import Record
+from tidepool.broker.signer import Signer
+from tidepool.broker.vault.namespace import Section
+from tidepool.model.ids import JobId
+from tidepool.model.job import Output
+from tidepool.model.units import counted
+
+
+async def account_for_files(
+    records: list[Record], vault: Path, backup: Backup, backed_up: Inventory
+) -> tuple[list[Record], Summary]:
+    """What the backup lacked too is left as it was, since the pool had already lost that."""
+    async with aiohttp.ClientSession() as session, aclosing(Reader(vault, session, {}, {})) as reader:
+        inventory, warnings = Inventory(records, backup.pool_keys), list[str]()
+        if lost := await _lost(reader, inventory.needs, but=set(backed_up.needs)):
+            records, warnings = await _admit(records, lost, inventory, backed_up, reader, backup)
+            inventory = Inventory(records, backup.pool_keys)
+            await _lost(reader, inventory.needs)
+        summary = summarise(backup, inventory, reader)
+    reached = max(backup.taken_at, inventory.last_event_at)
+    with_gaps = set(summary.with_gaps).difference(str(need.namespace) for need in lost)
+    return records, replace(summary, taken_at=reached, with_gaps=sorted(with_gaps), warnings=warnings)
+
+
+async def _lost(reader: Reader, needs: list[Need], but: set[Need] | None = None) -> list[Need]:
+    for error in (await reader.read(needs)).values():
+        raise error
+    return [need for need in needs if reader.found[need].lost and need not in (but or ())]
+
+
+async def _admit(
+    records: list[Record],
+    lost: list[Need],
+    inventory: Inventory,
+    backed_up: Inventory,
+    reader: Reader,
+    backup: Backup,
+) -> tuple[list[Record], list[str]]:
+    uploads = {
+        (x.namespace.user, x.namespace.upload[0]) for x in lost if x.namespace.section is Section.INPUTS
+    }
+    ledger, rows = dict(records), LedgerRows(records)
+    for name in (f"{user}/{digest}" for user, digest in uploads):  # so that it can be uploaded again
+        if inputs := rows.row(Table.INPUTS, name, Inputs):
+            ledger[Table.INPUTS.key(name)] = msgspec.msgpack.encode(replace(inputs, whole=False))
+    editor = LedgerEditor(list(ledger.items()), Signer(backup.pool_keys.secret))
+    files = editor.core.lost_files
+    kept = {job: need.output for job, need in backed_up.of_jobs.items()}
+    without_output, without_results, lost_needs = [], [], set(lost)
+    for job, need in inventory.of_jobs.items():
+        if need not in lost_needs:
+            continue
+        if await _lost(reader, [need._replace(bundle=None)]):
+            files.lose_output(job, kept.get(job, Output()))
+            without_output.append(job)
+        if need.bundle and await _lost(reader, [results := Need(need.namespace, Output(), need.bundle)]):
+            files.lose_results(job, are_some_left=reader.found[results].size > 0)
+            without_results.append(job)
+    held = files.hold_readers(uploads, without_results)
+    editor.core.control.finish_sweeps()
+    warnings = [
+        *_named("No folder has the latest output of", without_output, ""),
+        *_named("No folder has the results of", without_results, " Any that had succeeded is now failed."),
+        *_named("No folder has the inputs of", held, " They are held."),
+    ]
+    if uploads:
+        users = ", ".join(sorted({user for user, _ in uploads}))
+        warnings.append(f"No folder has {counted(len(uploads), 'upload')} or kept checkpoint of {users}.")
+    return editor.finish(), warnings
+
+
+def _named(what: str, jobs: list[JobId], outcome: str) -> list[str]:
+    return [f"{what} {counted(len(jobs), 'job')}: {', '.join(jobs)}.{outcome}"] if jobs else []
