@@ -8,6 +8,7 @@ from tidepool.broker.backup.restore import _recovered
 from tidepool.broker.core.jobs.family import Family
 from tidepool.broker.core.schema import Submission
 from tidepool.broker.vault.questions import OpenCheckpoint
+from tidepool.cli.describe import details, history_table
 from tidepool.model import site_messages as site
 from tidepool.model.errors import Code
 from tidepool.model.job import Cause, JobState, Outcome
@@ -132,6 +133,21 @@ def test_a_resumed_job_keeps_its_origin_and_its_raised_limits_and_needs_a_new_ho
     assert pool.core.storage.inputs_for("north-a1", new, FILES.digest) == ("ada", FILES)
     pool.core.control.cancel("ada", new)
     assert view(pool, pool.core.admission.rerun("ada", new, RESUME).id).files == FILES
+
+
+@pytest.mark.parametrize("array", [None, 1])
+def test_a_resumed_job_is_shown_with_the_checkpoint_that_it_began_from(pool, array):
+    subject = pool.submit(array=array)
+    [job] = pool.open("north", 1)
+    assert not pool.claim(job, "north-a1") and not pool.save(job, written=0)
+    pool.core.control.cancel("ada", subject)
+    export(pool, job)
+    pool.core.admission.rerun("ada", subject, RESUME)
+    [new] = pool.open("north", 1)
+    assert not pool.claim(new, "north-a1")
+    view, source = pool.status(new), f"checkpoint 1 of job {job}"
+    assert f"nothing is saved since {source}" in view.warning and f"nothing since {source}" in details(view)
+    assert source in history_table([pool.core.reports.history("ada", new)])
 
 
 def test_a_submission_cannot_name_a_checkpoint(pool):

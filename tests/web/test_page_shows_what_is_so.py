@@ -78,6 +78,17 @@ def test_a_stopped_jobs_checkpoint_is_shown_where_it_is():
         expect(page.locator(".figures")).to_contain_text("Copiesin the vault")
 
 
+def test_a_resumed_job_is_not_shown_as_started_afresh():
+    pool = Seeded()
+    job = next(iter(pool.runners))
+    with serving(pool) as (address, _), opened() as page:
+        amend(page, f"**/v1/jobs/{job}", source={"job": "9", "checkpoint": 4})
+        sign_in(page, f"{address}#/jobs/{job}", token_of(pool.record(job).user))
+        expect(page.locator(".timeline")).to_contain_text("Restored from checkpoint 4 of job 9,")
+        expect(page.locator(".figures")).to_contain_text("Checkpoint4 of job 9")
+        page.unroute_all(behavior="wait")
+
+
 def test_a_frozen_broker_is_not_called_live():
     with serving(Seeded()) as (address, lock), opened() as page:
         sign_in(page, address, token_of("admin"))

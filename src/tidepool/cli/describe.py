@@ -11,7 +11,7 @@ from tidepool.model.costs import describe_cost, seconds_by_cause
 from tidepool.model.job import JobState
 from tidepool.model.reasons import Reason
 from tidepool.model.units import format_duration, format_size
-from tidepool.model.views import History, HolderView, InstanceView, JobView
+from tidepool.model.views import History, HolderView, InstanceView, JobView, Source
 
 ROW_WIDTH = 60
 COMMAND_WIDTH = 400
@@ -64,7 +64,11 @@ def job_table(views: Iterable[JobView]) -> str:
 def history_table(histories: Iterable[History]) -> str:
     return table(
         ("JOB", "EPOCH", "HOST", "LAB", "STARTED", "RAN", "FROM", "SAVED", "HOW IT ENDED"),
-        ((history.id, *_instance(each)) for history in histories for each in history.instances),
+        (
+            (history.id, *_instance(each, history.source))
+            for history in histories
+            for each in history.instances
+        ),
     )
 
 
@@ -148,7 +152,7 @@ def _holders(holders: Iterable[HolderView]) -> str:
 
 def _saved(view: JobView) -> str | None:
     if not view.saved_checkpoint:
-        return None if view.is_over else "nothing yet"
+        return None if view.is_over else f"nothing since {view.source}" if view.source else "nothing yet"
     age = f", {_age(view.saved_at)} ago" if view.saved_at else ""
     return f"checkpoint {view.saved_checkpoint}{age}"
 
@@ -180,7 +184,7 @@ def _row(view: JobView) -> tuple[object, ...]:
     return view.id, name, view.state, view.host, saved, _at_risk(view), _age(view.submitted_at), remark
 
 
-def _instance(each: InstanceView) -> tuple[object, ...]:
+def _instance(each: InstanceView, source: Source | None) -> tuple[object, ...]:
     is_running = each.ended_at is None
     until = each.stopped_at or each.ended_at or each.lost_at or time.time()
     standing = "its host is lost" if each.lost_at else "still running"
@@ -190,7 +194,7 @@ def _instance(each: InstanceView) -> tuple[object, ...]:
         each.lab,
         _clock(each.started_at),
         format_duration(max(until - each.started_at if each.ran_seconds is None else each.ran_seconds, 0)),
-        f"checkpoint {each.resumed_from}" if each.resumed_from else "inputs",
+        f"checkpoint {each.resumed_from}" if each.resumed_from else source or "inputs",
         None if is_running else each.saved_checkpoint or None,
         (standing if is_running else each.ended) + (" (on trial)" if each.on_trial else ""),
     )

@@ -112,6 +112,16 @@ class Losses(Struct, frozen=True):
     waiting: float  # between instances
 
 
+class Source(Struct, frozen=True):
+    """The checkpoint of an earlier job, from which `rerun --resume` began this one."""
+
+    job: JobId
+    checkpoint: int
+
+    def __str__(self) -> str:
+        return f"checkpoint {self.checkpoint} of job {self.job}"
+
+
 class JobView(Struct, frozen=True):
     """One job, or the summary of an array. Only an array has `counts`."""
 
@@ -161,6 +171,7 @@ class JobView(Struct, frozen=True):
     max_disk: int | None = None
     lacks_row: bool = False  # it has one, which the vault could not read
     campuses: tuple[CampusName, ...] = ()  # that it is bound to, by its own wish or its parents'
+    source: Source | None = None
     seconds_left: float | None = None  # of an array, by how long those of its jobs took that have succeeded
     reruns: tuple[JobId, ...] = ()  # that run it, or some of its jobs, again
     command: tuple[str, ...] | None = None  # with its row filled in. Lists leave it out.
@@ -205,7 +216,7 @@ class InstanceView(Struct, frozen=True):
     host: HostName
     lab: LabName
     campus: CampusName
-    resumed_from: int  # a checkpoint's number, 0 for the inputs
+    resumed_from: int  # a checkpoint's number; 0 for the inputs, or the job's `source`
     started_at: float
     on_trial: bool = False  # it was never promoted, so it committed nothing
     ended_at: float | None = None
@@ -223,6 +234,7 @@ class History(Struct, frozen=True):
     id: JobId
     submitted_at: float
     instances: tuple[InstanceView, ...]  # oldest first
+    source: Source | None = None
 
 
 class HistoryPage(Struct, frozen=True):

@@ -16,7 +16,7 @@ from tidepool.broker.core.accounts.users import Accounts
 from tidepool.broker.core.jobs.family import Family
 from tidepool.broker.core.jobs.history import Histories
 from tidepool.broker.core.jobs.records import Jobs
-from tidepool.broker.core.jobs.status import Viewer
+from tidepool.broker.core.jobs.status import Viewer, source_of
 from tidepool.broker.core.jobs.waits import Waits
 from tidepool.broker.core.placement.assignments import Assignments
 from tidepool.broker.core.placement.directory import CampusHosts, Demand, Directory
@@ -95,7 +95,7 @@ class Reports:
 
     def history(self, user: UserName, job: JobId) -> History:
         family, record = self._jobs.owned_job(user, job)
-        return History(job, family.submission.at, self._histories.shown(record))
+        return History(job, family.submission.at, self._histories.shown(record), source_of(family, job))
 
     def jobs(
         self, user: UserName, *, state: JobState | None = None, after: JobId | None = None, limit: int = 100
@@ -141,7 +141,8 @@ class Reports:
 
         def history(family: Family, record: JobRecord) -> History | None:
             instances = self._histories.shown(record)
-            return History(record.id, family.submission.at, instances) if instances else None
+            source = source_of(family, record.id)
+            return History(record.id, family.submission.at, instances, source) if instances else None
 
         return HistoryPage(*self._page_of_tasks(user, array, state, after, limit, history, started=True))
 

@@ -14,12 +14,12 @@ from tidepool.broker.core.jobs.waits import Waits, held_back
 from tidepool.broker.core.placement.directory import Demand, Directory
 from tidepool.broker.core.placement.dispatch import Dispatcher
 from tidepool.broker.core.settings import Clock
-from tidepool.model.ids import HostName, task_of
+from tidepool.model.ids import HostName, JobId, task_of
 from tidepool.model.job import CUT_SHORT, FINAL_STATES, JobRecord, JobState, ResourceUse
 from tidepool.model.reasons import Reason
 from tidepool.model.spec import EXIT, JobSpec, Resources
 from tidepool.model.units import format_duration
-from tidepool.model.views import HolderView, InstanceView, JobView
+from tidepool.model.views import HolderView, InstanceView, JobView, Source
 
 MAY_LACK_OUTPUT = (
     "the brokers lost writes while it ran, and `logs` will say if any of its output went with them"
@@ -42,6 +42,14 @@ _CODE_OF_WORDS = {
     HELD_BY_OWNER: Reason.HELD_BY_OWNER,
     CANCELLED_BY_OWNER: Reason.CANCELLED_BY_OWNER,
 }
+
+
+def source_of(family: Family, job: JobId) -> Source | None:
+    submission = family.submission
+    if not (submission.rerun_of and (origin := submission.origins.get(task_of(job)))):
+        return None
+    is_of_an_array = "." in job and "." not in submission.rerun_of
+    return Source(submission.rerun_of + f".{task_of(job)}" * is_of_an_array, origin.number)
 
 
 class Viewer:
@@ -125,6 +133,7 @@ class Viewer:
             max_disk=submission.spec.max_disk,
             gaps=record.gaps,
             may_lack_end=may_lack_end,
+            source=source_of(family, record.id),
         )
         instances = [each for each in self._histories.of(record.id) if not each.on_trial]
         if not instances:
@@ -165,7 +174,8 @@ class Viewer:
             view = replace(view, draft_age_seconds=max(0.0, self._clock.wall - record.drafted_at))
         if record.saved:
             return replace(view, at_risk_seconds=at_risk)
-        warning = f"nothing is saved, so {format_duration(ceil(at_risk))} of work is at risk"
+        since = f" since {view.source}" if view.source else ""
+        warning = f"nothing is saved{since}, so {format_duration(ceil(at_risk))} of work is at risk"
         if sum(len(campus.labs) for campus in self._directory.campuses.values()) < 2:
             warning += ": a checkpoint needs holders in two labs, and the pool has only one"
         elif is_on_old_host:
