@@ -223,10 +223,6 @@ class Sites:
             with suppress(TidepoolError):  # its name, or its lab's, has since been given to something else
                 self._members.add(host)
 
-    def hear_of(self, later: JobRecord) -> None:
-        """A job's record, read from the ledger that was lost."""
-        self._lost_saves.take_record(later, list(filter(None, map(self._directory.usable, later.holders))))
-
     def _pass_report(self, campus: CampusName, heard: Heard) -> None:
         host, job = self._directory.usable(heard.host), heard.report.job
         if host is None or host.campus != campus:

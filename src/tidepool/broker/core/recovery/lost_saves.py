@@ -131,53 +131,6 @@ class LostSaves:
     def _is_unlisted(self, record: JobRecord) -> bool:
         return record.state not in FINAL_STATES and record.listed_in < self._era
 
-    def unfinished(self) -> list[int]:
-        numbers = (number for portfolio in self._jobs.portfolios.values() for number in portfolio.numbers)
-        return [number for number in numbers if not self._jobs.is_over(str(number))]
-
-    def take_record(self, later: JobRecord, holders: list[HostInfo]) -> None:
-        """Its save, and all its output if it has ended. A cancellation comes back as a withdrawal."""
-        self._raise_limits(later.id, later.needs, later.time_limit)
-        has_ended = later.state in (JobState.SUCCEEDED, JobState.FAILED)
-        if not ((found := self._jobs.find(later.id)) and later.saved and later.campus):
-            return
-        if found[1].state in FINAL_STATES:
-            return
-        if has_ended and not found[1].saved:
-            if later.saved.checkpoint.number > 1 or not later.saved.end:  # or any copy has all its output
-                self._run_again(*found, later.saved.checkpoint.epoch)
-            return
-        save = later.committed(saved := later.saved)
-        if not saved.mac:  # 0.3.0 signed none, but this is a ledger's own word
-            mac = self._signer.save(later.id, saved.checkpoint, saved.end, save.output, saved.platform)
-            save = replace(save, saved=replace(save.saved, mac=mac))
-        self.take_back(later.id, save, holders, later.campus)
-        family, old = self._jobs.find(later.id) or found
-        is_held_as_ended = later.has_lost_end and later.state is JobState.HELD
-        if (has_ended or is_held_as_ended) and old.checkpoint == later.checkpoint:
-            saved, gaps = replace(save.saved, output=save.output), gaps_up_to(old, later.output)
-            whole = replace(old, saved=saved, output=later.output, gaps=gaps)
-            new = _as_ended(old if later.may_lack_end else whole)
-            if not (later.is_settled or later.has_outlived_its_copies):  # its export was still to come
-                new = replace(new, listed_in=self._era)
-            if not is_oversized(new):
-                self._outbox.boundary()
-                self._jobs.put(family, old, new)
-
-    def _run_again(self, family: Family, old: JobRecord, epoch: int) -> None:
-        if epoch > old.outlived_epoch:
-            self._outbox.boundary()
-            self._jobs.put(family, old, replace(old, version=old.version + 1, outlived_epoch=epoch))
-
-    def take_limits(self, number: int, limits: ReleaseRequest) -> None:
-        """A later ledger's, for the jobs that have no record of their own."""
-        family = self._jobs.numbered(number)
-        needs, time_limit = both = raised(*family.rest_limits, limits)
-        if family.rest_count and both != family.rest_limits:
-            limits = ReleaseRequest(needs.memory, needs.disk, needs.cores, time_limit)
-            self._outbox.boundary()
-            self._jobs.amend(family, replace(family.submission, limits=limits))
-
     def _raise_limits(self, job: JobId, needs: Resources, time_limit: float | None) -> None:
         family, old = self._jobs.find(job) or (None, None)
         if not (family and old) or old.state in FINAL_STATES or old.runner:
