@@ -51,6 +51,7 @@ from tidepool.net.tls import Credentials, client_context
 from tidepool.node.authority import new_key, public_key_of
 from tidepool.node.enrolment import ENROL_PATH, Enrolled, EnrolRequest
 from tidepool.node.tokens import JoinToken
+from tidepool.node.version import VERSION
 
 STATE_BYTES, DELTA_BYTES = 32 << 20, 2 << 20
 PAUSE_SECONDS, SEAL_SECONDS, PREPARE_SECONDS, STEP_SECONDS = 0.015, 0.05, 0.15, 0.1
@@ -284,6 +285,7 @@ async def _run(
                 labels = (RARE_LABEL,) if lab.has_rare_host and index == 0 else ()
                 slots = 1 if labels else lab.slots
                 offer = Offer(slots, Resources(slots * 2 * GIB, slots * 50 * GIB, slots), "x86_64", labels)
+                offer = replace(offer, version=VERSION)
                 core = HostCore(name, secrets.token_hex(8), offer, time.monotonic())
                 http = await stack.enter_async_context(client_session(client_context(credentials), lab.ip))
                 memory = Memory(folder / name)

@@ -113,7 +113,7 @@ class Controller:
                 address, name = broker.settings.listen, tls_name(Role.BROKER)
                 try:
                     async with dial(session, address, "/site", name, site.ToSite) as channel:
-                        channel.send(site.SiteHello(folder.address, None))
+                        channel.send(site.SiteHello(folder.address, None, lacks_list=False))
                         self._generation = 0  # so that what was decided before the next `Assign` is ignored
                         speaking = asyncio.create_task(self._speak(channel))
                         async for message in channel:

@@ -8,8 +8,17 @@ from functools import partial
 
 from drills.procedures.machines import CAMPUSES, LABS, Machines
 from drills.procedures.users import Users
+from tidepool.node.version import OLDEST_PEER
 
-RELEASES = {"0.3.0": "21a54f8", "f0639de": "f0639de", "0.4.0": "e6ae0a1", "0.5.0": "4a366ebd"}
+RELEASES = {
+    "0.3.0": "21a54f8",
+    "f0639de": "f0639de",
+    "0.4.0": "e6ae0a1",
+    "0.5.0": "4a366ebd",
+    "0.5.1": "7b7da0f5",
+}
+SITES = [f"{campus}-site" for campus in CAMPUSES]
+HOSTS = [f"{lab}-host1" for labs in LABS.values() for lab in labs]
 NEEDS_RECOVERY = "No controller knows of them all"
 
 
@@ -146,7 +155,7 @@ def halt(pool: Machines, users: Users, *, accepts_loss: bool) -> None:
         pool.wait_for_brokers()
 
 
-def restore(pool: Machines, users: Users, *, salvages: bool) -> None:
+def restore(pool: Machines, users: Users, *, salvages: bool, is_too_old: bool = False) -> None:
     backup, folder = pool.folder / "backup", pool.dir("broker1")
     take = partial(pool.insist, lambda: pool.old("backup", "take", folder, backup))
     take()
@@ -167,6 +176,9 @@ def restore(pool: Machines, users: Users, *, salvages: bool) -> None:
     pool.hand_out((folder / "admin.toml").read_text())
     pool.brokers = ["broker1"]
     pool.start("broker1")
+    if is_too_old:  # the new broker would refuse its controllers
+        pool.stop(*HOSTS, *SITES)
+        pool.start(*SITES, *HOSTS)
     with pool.kills():
         health = pool.await_broker(
             "has heard the controllers", lambda b: b["ready"] or NEEDS_RECOVERY in b["state"]
@@ -179,7 +191,7 @@ def restore(pool: Machines, users: Users, *, salvages: bool) -> None:
             pool.insist(pool.backlog.release)
         pool.wait_for_brokers()
         add_brokers(pool, 2)
-    if pool.old is not pool.new:
+    if pool.old is not pool.new and not is_too_old:
         upgrade_the_rest(pool)
 
 
@@ -197,13 +209,12 @@ def upgrade(pool: Machines, _: Users) -> None:
 
 
 def upgrade_stopped(pool: Machines, _: Users) -> None:
-    """As a pool older than 0.4.0 must be."""
+    """As a pool older than 0.5.1 must be."""
     pool.step("backup", "take", pool.dir("broker1"), pool.folder / "backup")
-    servers = [*pool.brokers, *(f"{campus}-site" for campus in CAMPUSES)]
-    hosts = [f"{lab}-host1" for labs in LABS.values() for lab in labs]
+    servers = [*pool.brokers, *SITES]
     pool.say("every node stops, and then starts")
-    pool.stop(*hosts, *servers)
-    pool.start(*servers, *hosts)
+    pool.stop(*HOSTS, *servers)
+    pool.start(*servers, *HOSTS)
     with pool.kills():
         pool.wait_for_brokers()
 
@@ -263,8 +274,8 @@ PROCEDURES = {
     "shut-out": Procedure(shut_out, 3),
 }
 for release, commit in RELEASES.items():
-    follow = partial(restore, salvages=True)
+    follow = partial(restore, salvages=True, is_too_old=release != OLDEST_PEER)
     PROCEDURES[f"restore-{release}"] = Procedure(follow, 3, commit)
     PROCEDURES[f"upgrade-{release}"] = Procedure(
-        upgrade if release in ("0.4.0", "0.5.0") else upgrade_stopped, 3, commit
+        upgrade if release == OLDEST_PEER else upgrade_stopped, 3, commit
     )

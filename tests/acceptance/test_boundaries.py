@@ -6,6 +6,7 @@ import shutil
 
 import aiohttp
 import pytest
+from msgspec.structs import replace
 
 from tests.live_folders import found_in
 from tidepool.host.peers.old_peers import COPY_PATH
@@ -19,6 +20,7 @@ from tidepool.net.http import client_session
 from tidepool.net.identity import Role, tls_name
 from tidepool.net.tls import client_context
 from tidepool.node.folder import Folder
+from tidepool.node.version import VERSION
 
 LINKER = """
 if [ ! -L file ]; then
@@ -66,7 +68,7 @@ async def test_a_host_that_talks_nonsense_or_speaks_for_anothers_job_changes_not
     me, site, broker, runner = (
         Folder.load(world.node(each)) for each in (name, "campus1-site", "broker1", before.host)
     )
-    offer = me.host.offer
+    offer = replace(me.host.offer, version=VERSION)
     hello = Hello("run", 1, offer, Vitals(1, Room(0, offer.total)), (), 0, None)
     ended = InstanceReport(ticket, Phase.ENDED, None, 1, ending=Ending(Outcome(Cause.EXITED, 0)))
     claim = Holding(job, "run", 2, ended)
@@ -77,6 +79,10 @@ async def test_a_host_that_talks_nonsense_or_speaks_for_anothers_job_changes_not
                 channel.send(bad)
                 assert [message async for message in channel] == []
                 assert reason in channel.reason
+        for release in ("", "0.5.0", "0.5.0+2"):
+            async with connect(http, site.address, "/host", tls_name(Role.SITE), ToHost) as channel:
+                channel.send(replace(hello, offer=replace(offer, version=release)))
+                assert "older than 0.5.1" in (await anext(aiter(channel))).reason
         async with connect(http, site.address, "/host", tls_name(Role.SITE), ToHost) as channel:
             channel.send(hello)
             channel.send(claim)

@@ -135,16 +135,12 @@ class Pool:
         self.core.tick()
         self.flush()
 
-    def connect(self, *campuses, stamp=None, is_old=False):
+    def connect(self, *campuses, stamp=None):
         for campus in campuses:
             self.links[campus] = self.core.sites.connect(
-                f"{campus}-site", site.SiteHello(f"{campus}:1", stamp, has_relay=not is_old)
+                f"{campus}-site", site.SiteHello(f"{campus}:1", stamp, has_relay=True)
             )
         self.flush()
-
-    def use_controllers_of_0_4(self):
-        self.restart()
-        self.connect("north", "south", is_old=True)
 
     def disconnect(self, campus):
         self.core.sites.disconnect(self.links.pop(campus))

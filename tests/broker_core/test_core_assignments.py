@@ -3,11 +3,10 @@
 import msgspec
 import pytest
 
-from tests.broker_core.harness import OFFER, Pool
+from tests.broker_core.harness import Pool
 from tidepool.broker.core.schema import Appointment
 from tidepool.model import site_messages as site
 from tidepool.model.host_messages import Welcome
-from tidepool.model.spec import FEATURES
 from tidepool.model.views import Member, Role
 
 SITES = ("north", "south", "west")
@@ -113,7 +112,6 @@ def test_a_finished_job_leaves_no_invitation(pool):
         (Appointment("north", 1, "north:1", True, deputy="south:1"), "standby", "south:1"),
         (site.ControllerAssignment("north", 1, "north:1", True, deputy="south:1"), "standby", "south:1"),
         (Welcome(1, (), (), deputy="south:1"), "standby", "south:1"),
-        (site.SiteHello("south:1", None), "can_stand_by", True),
     ],
 )
 def test_a_deputy_is_sent_and_stored_by_the_name_that_older_versions_know(record, name, value):
@@ -128,42 +126,3 @@ def test_a_new_leader_waits_only_half_a_second_for_the_last_controller(pool):
     assert postings(pool)["north"][0] == before
     pool.wait(0.2)
     assert postings(pool)["north"][0] != before
-
-
-@pytest.mark.parametrize(("spec", "serves"), [({}, True), ({"campuses": ("north",)}, False)])
-def test_a_controller_of_0_4_stands_in_only_for_jobs_that_it_can_read(spec, serves):
-    pool = Pool()
-    pool.report("north", "north-a1", offer=msgspec.structs.replace(OFFER, features=FEATURES))
-    pool.running(**spec)
-    pool.use_controllers_of_0_4()
-    pool.disconnect("north")
-    pool.wait(60)
-    served = {each.name: each.controller for each in pool.core.reports.pool().campuses}
-    assert served == {"north": "south-site" if serves else None, "south": "south-site"}
-
-
-@pytest.mark.parametrize("was_away", [True, False])
-def test_its_own_controller_of_0_4_has_a_campus_only_while_it_can_read_the_jobs(was_away):
-    pool = Pool()
-    pool.report("north", "north-a1", offer=msgspec.structs.replace(OFFER, features=FEATURES))
-    job = pool.running(campuses=("north",))
-    pool.disconnect("north") if was_away else pool.restart()
-    pool.connect("north", is_old=True)
-    if not was_away:
-        pool.connect("south")
-    for expected in ("south-site", "north-site"):
-        pool.wait(120)
-        assert {each.name: each.controller for each in pool.core.reports.pool().campuses}["north"] == expected
-        pool.core.control.cancel("ada", job)
-
-
-def test_a_controller_of_0_4_with_no_stand_in_serves_again_once_it_can():
-    pool = Pool()
-    pool.report("north", "north-a1", offer=msgspec.structs.replace(OFFER, features=FEATURES))
-    job = pool.running(campuses=("north",))
-    pool.use_controllers_of_0_4()
-    pool.wait(60)
-    assert "north" not in pool.core._outbox.routes
-    pool.core.control.cancel("ada", job)
-    pool.wait(1)
-    assert "north" in pool.core._outbox.routes

@@ -68,13 +68,6 @@ def test_a_new_leader_waits_for_a_controllers_word(pool):
     assert join(pool, "new").enrolment
 
 
-def test_a_revoked_name_is_not_given_again_under_a_controller_that_would_admit_its_old_key(pool):
-    pool.flush()
-    pool.use_controllers_of_0_4()
-    pool.core.members.revoke(NAME)
-    assert "upgrade the controller" in refused(Code.CONFLICT, join, pool, "new")
-
-
 def test_the_vault_refuses_the_key_that_was_replaced(pool):
     report(pool, HostState.AWAY)
     join(pool, "new")

@@ -3,9 +3,9 @@
 from tests.broker_core.harness import Pool
 
 
-def test_nobody_waits_for_a_controller_of_0_4_to_answer():
+def test_nobody_waits_for_a_campus_without_a_controller():
     pool = Pool()
     job = pool.running()
-    pool.use_controllers_of_0_4()
+    pool.restart()
     saving = pool.core.control.save("ada", job, then_hold=True)
     assert (saving.pending, saving.unserved) == (1, 1)

@@ -7,7 +7,6 @@ import subprocess
 import sys
 import time
 from contextlib import closing
-from unittest.mock import Mock
 
 import pytest
 from msgspec.structs import replace
@@ -17,7 +16,6 @@ from tests.deploy.test_firewalls import firewall
 from tidepool.broker.backup.folder import BackupFolder
 from tidepool.broker.backup.take import take_backup
 from tidepool.broker.peers import read_roster
-from tidepool.broker.replication.ports import PortCheck
 from tidepool.client import Client
 from tidepool.local.plan import Plan
 from tidepool.model.errors import TidepoolError
@@ -144,8 +142,3 @@ def test_a_campus_is_told_a_brokers_new_private_address(nat, brokers):
     pool.pool.launch(pool.pool.select(["broker2"]))
     with pool.client("broker1") as client:
         pool.eventually(lambda: moved in [each.inside for each in client.admin.members()])
-
-
-def test_the_ledger_does_not_move_while_a_broker_of_0_4_cannot_try_the_ports():
-    peers = Mock(reports={"b:1": Mock(ports_reached=None)}, brokers=lambda: {"new": "a:1", "old": "b:1"})
-    assert "old is too old" in PortCheck(Mock(address="a:1"), peers).obstacle()

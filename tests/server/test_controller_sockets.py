@@ -18,7 +18,7 @@ from tidepool.site import server
 from tidepool.site.relay_shares import RelayShares
 
 SITE = "campus1-site"
-HELLO = SiteHello("127.0.0.1:1", None)
+HELLO = SiteHello("127.0.0.1:1", None, lacks_list=False)
 
 
 @pytest.fixture
@@ -63,6 +63,7 @@ async def test_bad_messages_end_only_their_own_connection(pool):
         ([{"type": "Nonsense"}], "malformed"),
         ([FromCampus("campus1", 1, ())], "one hello"),
         ([HELLO, HELLO], "one hello"),
+        ([SiteHello("127.0.0.1:1", None)], "older than 0.5.1"),
     ]:
         async with dial(pool) as channel:
             for message in messages:

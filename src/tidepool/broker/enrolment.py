@@ -139,13 +139,12 @@ def enrolment_routes(
 
 
 async def _ask_the_leader(session: aiohttp.ClientSession, peers: BrokerPeers, asker: Identity) -> Servers:
-    """Which refuses if the asker is revoked. One of 0.4.0 says no more than that."""
+    """Which refuses if the asker is revoked."""
     for address, report in peers.reports.items():
         if report.leading:
             path = _STANDING_PATH + quote(asker.name, safe="") + f"?campus={quote(asker.campus)}"
             said = await exchange(session, address, tls_name(Role.BROKER), "GET", path, None, 2.0, 1 << 20)
-            known = msgspec.json.decode(said, type=Servers)
-            return known if known.brokers else Servers(tuple(peers.brokers().values()))
+            return msgspec.json.decode(said, type=Servers)
     raise TidepoolError(Code.UNAVAILABLE, "The brokers are choosing a leader. Try again.")
 
 

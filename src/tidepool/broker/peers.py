@@ -29,6 +29,7 @@ from tidepool.net.http import json_response, require_member
 from tidepool.net.identity import Role, tls_name
 from tidepool.node.checked_file import read_checked, write_checked
 from tidepool.node.folder import Folder
+from tidepool.node.version import too_old
 
 PATH = "/peers"
 DIAL_BACK_PATH = "/peers/dial-back"
@@ -89,15 +90,13 @@ class Report(Struct, frozen=True):
     is_copy: bool = False  # it has found another process at its own address
     damage: int = 0  # times that it has found its ledger's files damaged, since it started
     damaged_at: float = 0.0  # the last of them
-    reads_cold_files: bool = True  # 0.4.0 looks for this
     disk_trouble: str = ""  # what keeps its vault from storing files
-    hands_over: bool = True  # 0.4.0 looks for this
     restored_at: float = 0.0  # of its `PoolKeys`
     filled: tuple[str, ...] = ()  # runs of the vaults that its own has filled
     last_led: tuple[int, Stamp] | None = None  # the generation, and its last write there
     plans_move: bool = False  # of the ledger to etcd, though the pool has fewer than three brokers
-    ports_reached: tuple[Address, ...] | None = None  # see `replication.ports`; None from 0.4.0
-    logs_joins: bool = False  # of hosts, as 0.5.0 did not
+    ports_reached: tuple[Address, ...] = ()  # see `replication.ports`
+    logs_joins: bool = False  # of hosts, as every broker has since 0.5.1
     disk_size: int = 0
     inside: Address | None = None  # see `Member`
     last_backup: LastBackup = LastBackup()
@@ -216,7 +215,13 @@ class BrokerPeers:
             for at, what in self.damage[-1:]
             if time.time() < at + DAMAGE_SHOWN_SECONDS
         ]
-        return (*copies, *damage)
+        # It is still heard, since it may have a vote, and files that no other has.
+        old = [
+            too_old(name)
+            for name, at in self.brokers().items()
+            if (each := self.reports.get(at)) and not each.logs_joins
+        ]
+        return (*copies, *old, *damage)
 
     def all_answer(self) -> bool:
         return set(self.brokers().values()) <= {self._folder.address, *self.reports}

@@ -26,6 +26,7 @@ from tidepool.model.site_messages import (
 from tidepool.net.channel import LARGE_FRAME_BYTES, Channel, accept
 from tidepool.net.http import require_member
 from tidepool.net.identity import Identity, Role
+from tidepool.node.version import too_old
 
 PATH = "/site"
 DOUBTFUL_SECONDS = 1.0
@@ -81,6 +82,9 @@ class _Link:
 
     def _take(self, message: FromSite, core: BrokerCore) -> None:
         match message:
+            case SiteHello(lacks_list=None):  # which every controller has filled in since 0.5.1
+                log.warning("%s", refusal := too_old(self._channel.peer.name))
+                raise TidepoolError(Code.CONFLICT, refusal)
             case SiteHello() if self._id is None:
                 self._id = core.sites.connect(self._channel.peer.name, message)
                 self._commit_loop.links[self._id] = self._channel

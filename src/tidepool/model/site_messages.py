@@ -231,17 +231,16 @@ class KnownSave(Struct, frozen=True, array_like=True):
 class SiteHello(Message, frozen=True):
     address: Address  # where hosts reach this controller
     stamp: Stamp | None  # the highest that it has seen
-    can_stand_by: bool = True  # a leader of 0.4.0 looks for this
     withdrawals: tuple[Withdrawal, ...] | None = None  # all that it has kept; None if it keeps none
     is_new: bool = False  # it has met no host since it started, so its disk may be as old as the brokers'
     run: str = ""  # new with each start of its process
     saves: tuple[KnownSave, ...] = ()
     was_away: bool = False  # stopped or paused, since a broker last let it in
     own_sequence: int = 0  # of the latest stamp that came with its withdrawals, and not by a host
-    has_relay: bool = False
+    has_relay: bool = False  # always true, and a leader of 0.5.1 looks for it
     inside: Address | None = None  # see `Member`
     is_forwarded: bool = False  # its address is a NAT's
-    lacks_list: bool | None = None  # `saves` is from a missing or damaged file. 0.5.0 never says.
+    lacks_list: bool | None = None  # `saves` is from a missing or damaged file. None before 0.5.1.
     listed_until: float = 0.0  # `Saved.at` of the last save that it saw made, so `saves` is no older
 
 

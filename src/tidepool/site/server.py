@@ -38,6 +38,7 @@ from tidepool.node.folder import Folder
 from tidepool.node.known_brokers import KnownBrokers
 from tidepool.node.renewal import NodeTls
 from tidepool.node.servers import NO_BROKER_ANSWERS, ask_for_servers
+from tidepool.node.version import is_too_old, too_old
 from tidepool.policy.tuning import Tuning
 from tidepool.relay.process import RelayProcess
 from tidepool.site.controller import ControllerCore, Grant, MustStop, Probe, ToConnection
@@ -196,6 +197,11 @@ class Controller:
                     elif greeted:
                         self._defer(partial(self._core.from_host, channel, message))
                         reports += 1
+                    elif isinstance(message, Hello) and is_too_old(message.offer.version):
+                        log.warning("%s", refusal := too_old(peer.name))
+                        channel.send(TurnAway(refusal, needs_person=True))
+                        channel.close(refusal)
+                        return
                     elif isinstance(message, Hello) and 0 < message.port < 1 << 16:
                         greeted = True
                         self._take_suggestion(message.brokers)

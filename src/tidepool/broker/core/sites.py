@@ -119,7 +119,6 @@ class Sites:
                     hello.address,
                     link,
                     now,
-                    hello.has_relay,
                     hello.is_forwarded,
                 )
             )

@@ -30,16 +30,14 @@ class PortCheck:
             await self._listen_and_probe()
 
     def obstacle(self) -> str:
-        """Names a port that some broker has not reached, or a broker that cannot try them."""
+        """Names a port that some broker has not reached."""
         reached = {address: report.ports_reached for address, report in self._peers.reports.items()}
         reached[self._folder.address] = self._peers.ports_reached
         brokers = {name: at for name, at in self._peers.brokers().items() if at in reached}
-        if old := sorted(name for name, at in brokers.items() if reached[at] is None):
-            return f"{old[0]} is too old to try the ports that etcd needs. Upgrade it"
         for name, address in brokers.items():
             for other, its_address in brokers.items():
                 for port in _ports_of(its_address):
-                    if other != name and port not in (reached[address] or ()):
+                    if other != name and port not in reached[address]:
                         return (
                             f"{name} has not reached {port}, which {other} needs for etcd. "
                             "Open or forward that port, and see that nothing else uses it"

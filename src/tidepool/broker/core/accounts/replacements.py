@@ -36,11 +36,9 @@ class Replacements:
         is_itself = hardware.is_same_as(known.hardware) if hardware and known.hardware else None
         if is_itself is False:
             raise _taken(f"{name} is another machine. Join under another name.")
-        if known.revoked:
-            self._require_new_controllers()
-        elif hardware and not is_itself:
+        if not known.revoked and hardware and not is_itself:
             raise _taken(f"{name} may be another machine. Join under another name.")
-        elif self._is_in_touch(known):
+        if not known.revoked and self._is_in_touch(known):
             raise TidepoolError(
                 Code.CONFLICT,
                 f"{name} is in touch with the pool. Stop its agent first, or join under another name.",
@@ -62,13 +60,6 @@ class Replacements:
                 Code.UNAVAILABLE, f"No controller has said yet whether {host.name} is running. Try again."
             )
         return line.state.in_touch
-
-    def _require_new_controllers(self) -> None:
-        """One of 0.4.0 knows a host by its name alone, and so would let the revoked key back in."""
-        if old := [each.name for each in self._assignments.connected.values() if not each.has_relay]:
-            raise TidepoolError(
-                Code.CONFLICT, f"To give a revoked name again, first upgrade the controller {old[0]}."
-            )
 
 
 def _taken(message: str) -> TidepoolError:

@@ -25,7 +25,6 @@ from tidepool.model.site_messages import (
     JobNews,
     Roster,
 )
-from tidepool.model.spec import UNKNOWN_TO_0_4
 
 
 @dataclass(frozen=True)
@@ -35,7 +34,6 @@ class Controller:
     address: Address
     link: LinkId
     since: float
-    has_relay: bool  # as every one has since 0.5.0
     is_forwarded: bool
 
 
@@ -154,8 +152,7 @@ class Assignments:
                 self._appoint(campus, controller)
                 announce = True
             elif campus not in self._outbox.routes and (appointment := self.appointments.get(campus)):
-                current = self.connected.get(appointment.controller)
-                announce |= current is not None and self._can_serve(current, campus)
+                announce |= appointment.controller in self.connected
         if not self._awaited:  # or each controller's return to a new leader would move thousands of hosts
             announce |= self._name_deputies()
         if announce:
@@ -183,10 +180,8 @@ class Assignments:
         """The controller that the campus should be given to now, if that is a change."""
         appointment = self.appointments.get(campus)
         current = self.connected.get(appointment.controller) if appointment else None
-        if not (
-            appointment and current and (campus in self._outbox.routes or self._can_serve(current, campus))
-        ):
-            able = [each for each in self.connected.values() if self._can_serve(each, campus)]
+        if not (appointment and current):
+            able = list(self.connected.values())
             local = [each for each in able if each.home == campus]
             if not able or (appointment and appointment.controller in self._awaited):
                 return None
@@ -198,29 +193,13 @@ class Assignments:
             link, until = self._out_of_reach.get(campus, (None, -inf))
             for controller in self.connected.values():
                 due = max(controller.since + wait, until if controller.link == link else -inf)
-                if (
-                    controller.home == campus
-                    and self._clock.now >= due
-                    and self._can_serve(controller, campus)
-                ):
+                if controller.home == campus and self._clock.now >= due:
                     return controller
         return current if current.address != appointment.address else None
 
     def hears_save_requests(self, campus: CampusName | None) -> bool:
-        """Whether it has a controller, and not one of 0.4.0, which would never answer."""
-        if campus is None or campus not in self._outbox.routes:
-            return False
-        controller = self.connected.get(self.appointments[campus].controller)
-        return controller is not None and controller.has_relay
-
-    def _can_serve(self, controller: Controller, campus: CampusName) -> bool:
-        """One of 0.4.0 drops its link at a job that it cannot read, and then serves no campus."""
-        if controller.has_relay:
-            return True
-        return all(
-            UNKNOWN_TO_0_4.isdisjoint(each.submission.features)
-            for each in self._jobs.on_campus[campus].values()
-        )
+        """Whether that campus has a controller."""
+        return campus in self._outbox.routes and self.appointments[campus].controller in self.connected
 
     def _name_deputies(self) -> bool:
         """Gives each campus its own controller if it is away from it, and otherwise the least loaded."""
@@ -273,7 +252,6 @@ class Assignments:
             campus: (self.connected[appointment.controller].link, appointment.generation)
             for campus, appointment in sorted(self.appointments.items())
             if appointment.controller in self.connected
-            if self._can_serve(self.connected[appointment.controller], campus)
         }
         for controller in self.connected.values():
             self._outbox.send_roster(controller.link, self._roster(controller))
@@ -285,7 +263,7 @@ class Assignments:
                 self._outbox.send(campus, self._assign(campus))
 
     def _roster(self, reader: Controller) -> Roster:
-        relays = {name: each.home for name, each in self.connected.items() if each.has_relay}
+        relays = {name: each.home for name, each in self.connected.items()}
         assignments = tuple(
             ControllerAssignment(
                 campus,
