@@ -167,7 +167,7 @@ def test_a_tree_deeper_than_any_path_or_descriptor_limit(runner, work, tmp_path,
         assert not top.exists()
 
 
-@pytest.mark.parametrize("limit", ["MAX_ENTRIES", "MAX_BLOCKS"])
+@pytest.mark.parametrize("limit", ["MAX_ENTRIES", "MAX_BLOCKS", "MAX_PAGES"])
 def test_a_directory_past_a_limit_is_refused_and_left_as_it_was(runner, work, monkeypatch, limit):
     monkeypatch.setattr(scan, limit, 10)
     (work / "folder").mkdir()
@@ -225,7 +225,7 @@ def test_an_idle_store_does_not_import_numpy(runner, work, tmp_path):
 
 def test_names_and_links_that_no_manifest_could_hold_are_refused_as_they_are_found(runner, work, monkeypatch):
     monkeypatch.setattr(spill, "LARGE_BYTES", 8000)
-    monkeypatch.setattr(entries, "MAX_MANIFEST_BYTES", 20_000)
+    monkeypatch.setattr(entries, "MAX_LISTING_BYTES", 20_000)
     for number in range(10):
         (work / str(number)).symlink_to("x" * 4000)
     with pytest.raises(TooLarge, match="too long in all"):

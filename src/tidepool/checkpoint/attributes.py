@@ -18,7 +18,7 @@ from msgspec import Meta, Struct
 from msgspec.structs import replace
 
 from tidepool.checkpoint.tables.arrays import np
-from tidepool.checkpoint.tables.entries import MAX_MANIFEST_BYTES, MODE_BITS, Entries, Kind
+from tidepool.checkpoint.tables.entries import MAX_LISTING_BYTES, MODE_BITS, Entries, Kind
 from tidepool.checkpoint.virtual_files import VirtualFile, malformed
 from tidepool.files.cursor import Cursor
 
@@ -45,7 +45,7 @@ class Attributes(Struct, array_like=True):
 
 
 def read(carried: VirtualFile) -> Attributes:
-    return carried.decode(NAME, Attributes, MAX_MANIFEST_BYTES)
+    return carried.decode(NAME, Attributes, MAX_LISTING_BYTES)
 
 
 def numbers_of(entries: Entries, carried: Container[int], table: Attributes) -> dict[int, int]:

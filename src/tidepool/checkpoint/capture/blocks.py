@@ -24,7 +24,7 @@ from tidepool.checkpoint.tables.entries import MAX_BLOCKS
 from tidepool.checkpoint.tables.manifest import NAME_BYTES
 
 TASK_PAGES = 2048  # that a thread takes at a time
-_MOST_PRINTS = 2 * (2 * MAX_BLOCKS + 1) * BLOCK_PAGES  # a scan's limit, for a directory and its extracts
+_MOST_PRINTS = 2 * MAX_BLOCKS * BLOCK_PAGES  # a scan's limit, for a directory and its extracts
 _ALONE_PAGES = 10_000
 _FILE_COST = 15  # opening one takes as long as reading this many pages
 

@@ -11,11 +11,10 @@ from functools import partial
 
 from tidepool.checkpoint.capture.blocks import Blocks, Files, Readers
 from tidepool.checkpoint.capture.imprint import Formers
-from tidepool.checkpoint.capture.scan import data_blocks
-from tidepool.checkpoint.errors import TooLarge
+from tidepool.checkpoint.capture.scan import data_blocks, require_few
 from tidepool.checkpoint.restore.pinned import PinnedFiles
 from tidepool.checkpoint.tables.arrays import BLOCK, BLOCK_PAGES, Array, np, to_masks
-from tidepool.checkpoint.tables.entries import MAX_BLOCKS, Entry, Kind
+from tidepool.checkpoint.tables.entries import Entry, Kind
 from tidepool.checkpoint.virtual_files import FOLDERS, Extract
 
 
@@ -101,7 +100,7 @@ class VirtualFileScan:
 
     def _add(self, path: str, size: int, positions: Array, masks: Array) -> Blocks:
         self._block_count += len(positions)
-        _require_few(self._block_count)
+        require_few(blocks=self._block_count)
         folder, name = path.encode().split(b"/")
         blocks = Blocks.blank(len(positions))
         rows = blocks.rows
@@ -125,7 +124,7 @@ def _blocks_of(extract: Extract) -> tuple[Array, Array]:
         if os.fstat(extract.descriptor).st_blocks * 512 * 2 < extract.size and not extract.start:
             positions = data_blocks(os.dup(extract.descriptor), extract.size)
         else:
-            _require_few(count := -(-extract.size // BLOCK))
+            require_few(blocks=(count := -(-extract.size // BLOCK)))
             positions = np.arange(count)
         return positions, np.full(len(positions), 0xFFFF, np.uint16)
     return _masks_of(extract.pages)
@@ -135,8 +134,3 @@ def _masks_of(pages: Array) -> tuple[Array, Array]:
     positions, places = np.divmod(pages, BLOCK_PAGES)
     firsts = np.flatnonzero(np.diff(positions, prepend=-1))
     return positions[firsts], np.bitwise_or.reduceat(1 << places, firsts).astype(np.uint16)
-
-
-def _require_few(blocks: int) -> None:
-    if blocks > MAX_BLOCKS:
-        raise TooLarge(f"The job's memory is spread over more than {MAX_BLOCKS * BLOCK >> 30} GiB.")

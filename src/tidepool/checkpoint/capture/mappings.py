@@ -15,11 +15,11 @@ from contextlib import suppress
 from weakref import finalize
 
 from tidepool.checkpoint.capture.native import address
-from tidepool.checkpoint.tables.arrays import BLOCK, np
-from tidepool.checkpoint.tables.entries import MAX_BLOCKS
+from tidepool.checkpoint.tables.arrays import BLOCK, PAGE, np
+from tidepool.checkpoint.tables.entries import MAX_PAGES
 
 MIN_BYTES = 2 * 2**20
-_MAX_BYTES = MAX_BLOCKS * BLOCK  # a few vast sparse files would use up the agent's addresses
+_MAX_BYTES = MAX_PAGES * PAGE  # a few vast sparse files would use up the agent's addresses
 _MAX_MAPPINGS = 64  # each takes two descriptors
 _OUTGROWN = 1.25
 _IN_ATTRIB = 4  # which a change in the number of links raises

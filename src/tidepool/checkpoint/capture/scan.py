@@ -30,8 +30,16 @@ from tidepool.checkpoint.capture.imprint import Formers
 from tidepool.checkpoint.capture.mappings import Identity, Mappings
 from tidepool.checkpoint.capture.native import address
 from tidepool.checkpoint.errors import TooLarge
-from tidepool.checkpoint.tables.arrays import BLOCK, Array, np
-from tidepool.checkpoint.tables.entries import MAX_BLOCKS, MAX_ENTRIES, MODE_BITS, Entry, Kind, require_fits
+from tidepool.checkpoint.tables.arrays import BLOCK, PAGE, Array, np
+from tidepool.checkpoint.tables.entries import (
+    MAX_BLOCKS,
+    MAX_ENTRIES,
+    MAX_PAGES,
+    MODE_BITS,
+    Entry,
+    Kind,
+    require_fits,
+)
 from tidepool.files.cursor import READ_AND_SEARCH, Cursor, open_file
 from tidepool.files.locked import Opener
 
@@ -63,11 +71,13 @@ class _Batch:
     tasks: list[Future[None]] = field(default_factory=list)
 
 
-def require_few(entries: int = 0, blocks: int = 0) -> None:
+def require_few(entries: int = 0, blocks: int = 0, pages: int = 0) -> None:
     if entries > MAX_ENTRIES:
         raise TooLarge(f"The job's directory has more than {MAX_ENTRIES - 1:,} files. Pack or delete some.")
+    if pages > MAX_PAGES:
+        raise TooLarge(f"The job's state holds more than {MAX_PAGES * PAGE >> 30} GiB. Delete some.")
     if blocks > MAX_BLOCKS:
-        raise TooLarge(f"The job's directory holds more than {MAX_BLOCKS * BLOCK >> 30} GiB. Delete some.")
+        raise TooLarge(f"The job's state is spread over more than {MAX_BLOCKS * BLOCK >> 30} GiB.")
 
 
 class Scan:
@@ -292,7 +302,7 @@ class Scan:
         with self._lock:
             self._block_count += blocks
             self._name_bytes += name_bytes
-        require_few(blocks=self._block_count // 2)  # up to half of them may turn out to be holes
+        require_few(blocks=self._block_count)
         require_fits(self._name_bytes)
 
 

@@ -326,7 +326,7 @@ class Capture(ExitStack):
             entries.append(entry)
         rows = blocks.rows
         order = np.flatnonzero((rows["present"] != 0) & (rows["owner"] >= 0))
-        require_few(blocks=len(order))
+        require_few(blocks=len(order), pages=int(np.count_nonzero(to_flags(rows["present"][order]))))
         keys = place_keys(rows["owner"][order], rows["position"][order])
         is_in_order = len(order) == len(rows) and (np.diff(keys) > 0).all()
         self._order: Array = order if is_in_order else order[np.argsort(keys, kind="stable")]
@@ -404,6 +404,6 @@ def _manifest(
     encoded = spill.joined(
         [head, *listed, *(part for each in columns for part in spill.as_msgpack(each.data))]
     )
-    require_fits(len(encoded))
+    require_fits(len(encoded) - sum(map(len, columns)))
     root = digest_of(spill.pieces(encoded.data)).hex()
     return Manifest(encoded.data, job, Checkpoint(epoch, number, root))

@@ -17,9 +17,11 @@ from tidepool.checkpoint.tables.arrays import Array, np
 from tidepool.model.limits import MAX_FILES
 
 MAX_ENTRIES = MAX_FILES + 1  # the directory itself is one
-MAX_BLOCKS = 2**20  # 64 GiB, not counting holes
+MAX_PAGES = 2**24  # 64 GiB, not counting holes
+MAX_BLOCKS = 2**22  # that have any of those pages. So 16 GiB fit, however they are scattered.
 MAX_FILE_BYTES = 2**43  # holes included
-MAX_MANIFEST_BYTES = 64 * 2**20
+MAX_LISTING_BYTES = 64 * 2**20  # of a manifest, without its blocks
+MAX_MANIFEST_BYTES = MAX_LISTING_BYTES + 40 * MAX_BLOCKS
 MODE_BITS = 0o1777  # never setuid or setgid
 
 
@@ -48,8 +50,8 @@ _split = msgpack.Decoder(Annotated[list[Raw], Meta(min_length=1, max_length=MAX_
 _encode_into = msgpack.Encoder().encode_into
 
 
-def require_fits(manifest_bytes: int) -> None:
-    if manifest_bytes > MAX_MANIFEST_BYTES:
+def require_fits(listing_bytes: int) -> None:
+    if listing_bytes > MAX_LISTING_BYTES:
         raise TooLarge("The names and links in the job's directory are too long in all. Pack or delete some.")
 
 

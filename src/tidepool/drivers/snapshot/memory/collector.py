@@ -7,6 +7,7 @@ import socket
 import stat
 import struct
 import threading
+import time
 from collections import defaultdict
 from contextlib import ExitStack
 from pathlib import Path
@@ -34,6 +35,7 @@ from tidepool.drivers.snapshot.memory.residence import Space
 from tidepool.drivers.snapshot.memory.sharing import LEAST_PAGES, Share, find_shares
 from tidepool.drivers.snapshot.memory.wire import Flag, Kind, Request, Server
 
+LONGEST_SECONDS = 240.0  # from a dump's start, so that a snapshot is given up within five minutes
 _VIEW = struct.Struct("2Q")
 
 
@@ -51,7 +53,7 @@ class Collector(Server):
 
     def __init__(self, image: Path) -> None:
         self._open, self._turn = ExitStack(), threading.Lock()
-        self._is_closed = False
+        self._is_closed, self._deadline = False, time.monotonic() + LONGEST_SECONDS
         self._spaces: dict[int, tuple[str, Space]] = {}
         self._sources: dict[str, Array] = {}  # for each mapping, a row that is equal within a family
         self._ids: dict[str, int] = {}  # each process's, as the agent knows it
@@ -108,7 +110,7 @@ class Collector(Server):
             self._sources[request.name] = table[:, 3:]
             self._spaces[request.pid] = (
                 request.name,
-                Space(memory, pagemap, smaps, table[:, :2] // PAGE, table[:, 2]),
+                Space(memory, pagemap, smaps, table[:, :2] // PAGE, table[:, 2], self._deadline),
             )
             self._spaces[request.pid][1].note_swap()
         elif request.pid:

@@ -84,14 +84,18 @@ def pages_of(spans: Spans) -> Array:
 
 
 def union(all_spans: Iterable[Spans], without: Spans | None = None) -> Spans:
-    total = np.zeros((0, 2), np.int64)
-    for spans in all_spans:
-        edges = np.unique(np.concatenate([total, spans, total if without is None else without]))
-        is_in = _covers(total, edges) | _covers(spans, edges)
-        if without is not None:
-            is_in &= ~_covers(without, edges)
-        total = edges[np.diff(is_in, prepend=False)].reshape(-1, 2)
-    return total
+    """Sorts once, since a process whose pages are scattered has millions of spans."""
+    spans = np.concatenate([np.zeros((0, 2), np.int64), *all_spans])
+    starts, stops = np.sort(spans[spans[:, 0] < spans[:, 1]], axis=0, kind="stable").T
+    is_apart = starts[1:] > stops[:-1]
+    total = np.stack(
+        [np.append(starts[:1], starts[1:][is_apart]), np.append(stops[:-1][is_apart], stops[-1:])], axis=1
+    )
+    if without is None:
+        return total
+    edges = np.sort(np.concatenate([total.reshape(-1), without.reshape(-1)]), kind="stable")
+    is_in = _covers(total, edges) & ~_covers(without, edges)
+    return edges[np.diff(is_in, prepend=False)].reshape(-1, 2)
 
 
 def _covers(spans: Spans, pages: Array) -> Array:

@@ -7,13 +7,15 @@ import fcntl
 import os
 import re
 import struct
+import time
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 from functools import cached_property
+from math import inf
 
 from tidepool.checkpoint.capture.native import address
-from tidepool.checkpoint.tables.arrays import BLOCK_PAGES, PAGE, Array, np
-from tidepool.checkpoint.tables.entries import MAX_BLOCKS
+from tidepool.checkpoint.tables.arrays import PAGE, Array, np
+from tidepool.checkpoint.tables.entries import MAX_PAGES
 from tidepool.drivers.interface import Declined
 from tidepool.drivers.snapshot.memory.index import HUGE_PAGES, Spans, pages_of, union
 from tidepool.drivers.snapshot.memory.wire import Flag
@@ -26,7 +28,6 @@ _IS_PRESENT, _IS_SWAPPED, _IS_ZERO_PAGE = 8, 16, 32
 _REGIONS_AT_ONCE = 16384
 _LONG_PAGES = 2**14  # a longer mapping is first searched for the parts that are in use
 _READ_PAGES = 2**19
-_MOST_PAGES = MAX_BLOCKS * BLOCK_PAGES
 _SIZES = re.compile(
     rb"^([0-9a-f]+)-([0-9a-f]+) .*?^Anonymous: +(\d+).*?^Swap: +(\d+)", re.MULTILINE | re.DOTALL
 )
@@ -41,6 +42,7 @@ class Space:
     smaps: int
     mappings: Spans  # the private ones
     flags: Array
+    deadline: float = inf  # for finding its pages, while the job stands still
     _swapped_before: list[tuple[int, int]] = field(default_factory=list)
 
     def find_pages(self, is_alone: bool = False) -> tuple[Array, Array]:
@@ -58,6 +60,7 @@ class Space:
         _require_few(sum(int(np.diff(spans).sum()) for spans in listed))
         found = [pages_of(spans) * 2 for spans in listed]
         for pieces in self._batches(self.mappings[is_left]):
+            self._require_time()
             entries = b"".join(
                 os.pread(self.pagemap, 8 * (stop - start), 8 * start) for start, stop in pieces
             )
@@ -83,6 +86,10 @@ class Space:
         """Whether any of that page's mapping is in swap, or was at `note_swap`."""
         spans = self._swapped_before + [(start, stop) for start, stop, _, swapped in self._sizes if swapped]
         return any(start <= page < stop for start, stop in spans)
+
+    def _require_time(self) -> None:
+        if time.monotonic() > self.deadline:
+            raise Declined("Finding the pages of its memory took too long.")
 
     @cached_property
     def _sizes(self) -> list[tuple[int, int, int, int]]:
@@ -130,6 +137,7 @@ class Space:
         regions = np.empty((_REGIONS_AT_ONCE, 3), np.int64)
         count = len(regions)
         while count == len(regions) and start < stop:
+            self._require_time()
             wanted = unwanted, unwanted, _IS_PRESENT | _IS_SWAPPED, 0
             question = _SCAN.pack(_SCAN.size, 0, start, stop, 0, address(regions), len(regions), 0, *wanted)
             count = fcntl.ioctl(self.pagemap, _PAGEMAP_SCAN, bytearray(question))
@@ -143,5 +151,5 @@ def _is_swap_in_use() -> bool:
 
 
 def _require_few(pages: int) -> None:
-    if pages > _MOST_PAGES:
-        raise Declined(f"One of its processes has more than {_MOST_PAGES * PAGE >> 30} GiB of memory.")
+    if pages > MAX_PAGES:
+        raise Declined(f"One of its processes has more than {MAX_PAGES * PAGE >> 30} GiB of memory.")
