@@ -2,11 +2,13 @@
 
 import time
 from math import inf
+from pathlib import Path
 
 from tidepool.drivers.interface import Launch
 from tidepool.drivers.sandbox import bubblewrap
 from tidepool.drivers.sandbox.cgroups import JobCgroup
-from tidepool.drivers.sandbox.guards import disk_errors, host_memory, usage
+from tidepool.drivers.sandbox.guards import host_memory, usage
+from tidepool.drivers.sandbox.guards.disk_errors import DiskErrors
 from tidepool.drivers.sandbox.init import sleeper
 from tidepool.model.job import Cause, Outcome
 
@@ -22,6 +24,7 @@ NOTICEABLE_BYTES = 32 << 20
 # The kernel freezes every thread for it, which cuts blocked writes short.
 SUSPENDED = Outcome(Cause.LOST, detail="the host was suspended")
 FROZEN = Outcome(Cause.LOST, detail="the host froze it, which may have cut a system call short")
+DISK_ERROR = Outcome(Cause.LOST, detail="the host's disk refused a read or a write")
 
 
 class Watch:
@@ -32,7 +35,7 @@ class Watch:
         self._slept = time.clock_gettime(time.CLOCK_BOOTTIME) - self._began
         self._next_disk_check = self._disk_check_seconds = 0.0
         self._kernel_kills = host_memory.kernel_kills()
-        self._disk_errors = disk_errors.count(launch.directory)
+        self._disk_errors = DiskErrors(_folders_read(launch))
         self._killer: host_memory.Killer | None = None
         self._next_search = self._unhurried_at = 0.0
         self._available = 0  # of the host's memory, at the last `check`
@@ -69,8 +72,8 @@ class Watch:
             return SUSPENDED
         if any(sleeper.was_woken(str(init)) for init in self._launch.use.pids()[:1]):
             return FROZEN
-        if disk_errors.count(self._launch.directory) > self._disk_errors:
-            return Outcome(Cause.LOST, detail="the host's disk refused a read or a write")
+        if self._disk_errors.are_new():
+            return DISK_ERROR
         if self._cgroup:
             return self._cgroup.check()
         # The kernel does not tell an ordinary user whom it killed, so any kill near the job counts.
@@ -103,3 +106,9 @@ class Watch:
         gap = max(min(cost / DISK_CHECK_SHARE, self._age() * GAP_OF_AGE), cost / YOUNG_DISK_CHECK_SHARE)
         self._next_disk_check = time.monotonic() + min(gap, MAX_DISK_CHECK_GAP_SECONDS)
         return verdict
+
+
+def _folders_read(launch: Launch) -> list[Path]:
+    """The job's directory may be in memory while its software and data are on a disk."""
+    mounted = (launch.software, launch.container or Path("/usr"), *launch.data.values())
+    return [launch.directory, *filter(None, mounted)]
