@@ -1,6 +1,6 @@
 # 4202: A restored job lists nothing where a folder's positions are limited
 
-State: partly fixed. Neighbours whose positions begin alike are left, as an expected failure shows.
+State: fixed. A job's directory is kept off such a tmpfs, and a host with such a disk is unsafe. What is left is [not promised](../../docs/guarantees.md#what-is-not-promised).
 
 **Found by** independent testing with outside programs. A restored job made 3,000 files, its shell counted 0, and it succeeded. That was on ext4 without `dir_index`, and under an imitation of tmpfs in Linux 6.6 to 6.8.
 
@@ -20,3 +20,11 @@ The engine seeks too, for a listing that was under way at the move. That failed 
 
 **An attempt at those neighbours.** Before it narrowed a position, the engine hashed the folder's names, and failed the restore if an earlier one shared its 30 bits. The expected failure's job was then refused, and other half-read listings were restored as before.
 It was undone. A job that has only such hosts would be held for good, as the refusal comes after the save. And the engine knows only the positions of names made since a restore, not those from an indexed ext4, which is the usual case.
+
+## Keeping off such file systems
+
+An agent now seeks to 2^62 in its folder and in `/dev/shm` as it starts. If its disk refuses, it is unsafe and says to turn on `dir_index`. If `/dev/shm` does, no job's directory moves there, and `check` does not use it either.
+
+**Cost.** On Linux 6.6 to 6.8, a job that rewrites much stays on the disk, as it already does before 6.6. No real 6.8 was run.
+
+**Test.** `tests/host/test_safeguards.py`. The expected failure still shows what such a disk would do.

@@ -1,9 +1,18 @@
-"""A host knows when it could miss harm to a job."""
+"""A host knows when it could miss harm to a job, or lose its copies."""
 
+import subprocess
 from pathlib import Path
 
+import pytest
+
 from tidepool.drivers.sandbox.guards import signal_watch
-from tidepool.host.safeguards import why_unsafe
+from tidepool.host import safeguards
+from tidepool.host.safeguards import IN_MEMORY, NARROW, why_unsafe
+
+
+@pytest.fixture
+def with_bpf(monkeypatch):
+    monkeypatch.setattr(signal_watch, "is_available", lambda: True)
 
 
 def test_an_agent_that_cannot_see_signals_is_unsafe(monkeypatch):
@@ -11,13 +20,32 @@ def test_an_agent_that_cannot_see_signals_is_unsafe(monkeypatch):
     assert "--service" in why_unsafe(Path("/dev/shm"))
 
 
-def test_so_is_one_on_a_file_system_whose_refusals_cannot_be_seen(monkeypatch):
-    monkeypatch.setattr(signal_watch, "is_available", lambda: True)
-    assert not why_unsafe(Path("/dev/shm"))
+def test_so_is_one_on_a_file_system_whose_refusals_cannot_be_seen(with_bpf):
     assert "is on proc" in why_unsafe(Path("/proc"))
 
 
-def test_a_folder_on_a_tmpfs_is_unsafe_where_its_pages_cannot_be_counted(monkeypatch):
-    monkeypatch.setattr(signal_watch, "is_available", lambda: True)
-    monkeypatch.setattr("tidepool.drivers.sandbox.guards.brief_fills.counts_pages", lambda: False)
-    assert "is on tmpfs" in why_unsafe(Path("/dev/shm"))
+def test_so_is_one_in_memory(with_bpf):
+    assert why_unsafe(Path("/dev/shm")) == IN_MEMORY
+
+
+@pytest.mark.parametrize(
+    ("is_in_memory", "features", "why"),
+    [(False, "dir_index", ""), (True, "dir_index", IN_MEMORY), (False, "^dir_index", NARROW)],
+)
+def test_ext4_is_safe_only_on_a_disk_and_with_an_index(
+    with_bpf, mount, tmp_path, memory_path, is_in_memory, features, why
+):
+    if safeguards.is_in_memory(tmp_path):
+        pytest.skip("needs a disk")
+    image = (memory_path if is_in_memory else tmp_path) / "image"
+    subprocess.run(["mkfs.ext4", "-q", "-O", features, image, "16M"], check=True)
+    mount(disk := tmp_path / "disk", "-o", "loop", image)
+    assert why_unsafe(disk) == why
+
+
+@pytest.mark.parametrize(("below", "is_in_memory"), [("zram0", True), ("ram3", True), ("sda", False)])
+def test_memory_is_found_beneath_other_devices(monkeypatch, tmp_path, below, is_in_memory):
+    (tmp_path / "dm-0/slaves" / below).mkdir(parents=True)
+    monkeypatch.setattr(safeguards, "BLOCK_DEVICES", tmp_path)
+    monkeypatch.setattr(safeguards, "_mount_of", lambda _: ("ext4", "/dev/dm-0", "rw"))
+    assert safeguards.is_in_memory(tmp_path) == is_in_memory

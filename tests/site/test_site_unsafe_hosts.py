@@ -31,3 +31,19 @@ def test_unsafe_hosts_take_jobs_only_while_they_are_allowed(monkeypatch, campus,
     assert len(benched(pool)) == still_benched
     pool.call(lambda core: core.members.apply_plans([CampusEntry("north").plan]))
     pool.until(lambda: len(benched(pool)) == 3)
+
+
+@pytest.mark.parametrize(
+    ("diskless", "is_saved"), [(("north-a1",), True), (("north-a1", "north-b1", "north-c1"), False)]
+)
+def test_a_copy_in_a_diskless_hosts_memory_never_counts_as_saved(monkeypatch, diskless, is_saved):
+    offer = Desktop.offer.fget
+    monkeypatch.setattr(
+        Desktop, "offer", property(lambda self: replace(offer(self), is_diskless=self.name in diskless))
+    )
+    pool = Pool(grid("north", 4, 1))
+    jobs = [pool.submit() for _ in range(2)]
+    pool.run(300)
+    for view in map(pool.status, jobs):
+        assert (view.state, view.saved_checkpoint > 0) == ("running", is_saved)
+        assert {each.host for each in view.holders}.isdisjoint(diskless)

@@ -84,7 +84,7 @@ print([seen[count] + [each.name for each in its] == order for count, its in list
     assert result.stdout == "[True, True, True]\n", result.outcome
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="4202: their positions begin alike")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="4202: so a host with such a disk is unsafe")
 async def test_also_between_two_names_that_a_narrow_position_cannot_tell_apart(narrow_disk, start):
     program = """import ctypes
 os.mkdir("d"), os.mkdir("d/old"), move(), os.mkdir("d/33271"), os.mkdir("d/35090")

@@ -130,6 +130,7 @@ class Offer(Struct, frozen=True):
     unsafe: str = ""  # why harm to a job could go unseen there, and the remedy
     version: str = ""  # of its agent; empty if that or its controller is 0.4.0
     can_inspect: bool = False  # it and its controller both know `Inspect`
+    is_diskless: bool = False  # its folder is in memory, so its copies never count as saved
 
     @property
     def snapshot_platform(self) -> Platform | None:

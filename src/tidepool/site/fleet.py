@@ -144,6 +144,11 @@ class Host:
         return self.state is HostState.READY and not self.drained
 
     @property
+    def keeps_copies(self) -> bool:
+        """Through a loss of power."""
+        return not (self.offer and self.offer.is_diskless)
+
+    @property
     def is_limited(self) -> bool:
         """By its owner, in what it may send or write."""
         return self.offer is not None and bool(self.offer.network_rate or self.offer.daily_writes)

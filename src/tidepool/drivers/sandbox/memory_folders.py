@@ -80,6 +80,11 @@ def size() -> int:
     return shutil.disk_usage(ROOT).total
 
 
+def is_like_a_disk() -> bool:
+    """Whether a job could not tell that its directory had moved there."""
+    return allows_direct_io() and keeps_wide_positions(ROOT)
+
+
 def allows_direct_io() -> bool:
     """From Linux 6.6. A job may ask for it at any time, having had it on a disk."""
     try:
@@ -90,8 +95,8 @@ def allows_direct_io() -> bool:
     return True
 
 
-def keeps_wide_positions(folder: Path = ROOT) -> bool:
-    """A restored job's listings need them. The tmpfs of Linux 6.6 to 6.8 refuses any past 32 bits."""
+def keeps_wide_positions(folder: Path) -> bool:
+    """A restored job's listings need them. The tmpfs of Linux 6.6 to 6.8 has only 32 bits, as some ext4."""
     listing = os.open(folder, os.O_RDONLY | os.O_DIRECTORY)
     try:
         return os.lseek(listing, 1 << 62, os.SEEK_SET) == 1 << 62

@@ -79,6 +79,7 @@ def takes_copy_slowly(state: CampusState, job: Job, host: Host, runner: Host | N
 def could_hold(state: CampusState, job: Job, host: Host, runner: Host | None) -> bool:
     return (
         host.takes_more
+        and host.keeps_copies
         and job.may_use(host)
         and is_in_reach(host, runner)
         and host is not runner

@@ -174,7 +174,7 @@ class Replicas:
         return job.save.replica if job.save.replica in self._transfers.of(job) else None
 
     def _is_fit(self, job: Job, host: Host) -> bool:
-        is_open = host.takes_more and not host.is_in_the_way(job.id)
+        is_open = host.takes_more and host.keeps_copies and not host.is_in_the_way(job.id)
         return is_open and host not in job.save.holders and not self._state.health.avoids(job, host)
 
     def _is_saved_at_home(self, job: Job) -> bool:

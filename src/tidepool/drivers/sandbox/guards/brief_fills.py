@@ -105,10 +105,6 @@ def load(agent: int) -> _Kernel | None:
         return None
 
 
-def counts_pages() -> bool:
-    return bool((kernel := load(os.getpid())) and kernel.counts_pages)
-
-
 class Freed:
     """Counts the bytes that are freed on a folder's disk. Where the kernel will not, it stays at 0."""
 
