@@ -1,6 +1,6 @@
 # 4209: saving harms the running job
 
-State: partly fixed. A FIFO in use can still take the place of another.
+State: partly fixed. A FIFO in use can still take the place of one that is deleted or in use. The last section is the latest.
 
 **Found by** independent testing of snapshots.
 
@@ -41,3 +41,14 @@ A capture opens a file or folder that its owner may not read through a small pro
 **Cost.** One more process in each capture of a job that has such a file.
 
 Linux checks the right to search at each look-up, whoever opened the folder. So in a folder that may not be searched, that process also hands over a descriptor for each name.
+
+## Waiters that have gone astray
+
+Declining every wait for a FIFO ends the bug, but failed 11 tests of sound jobs. Sending the job back afterwards costs more than declining just the snapshot that would do harm. So before a dump, the FIFOs that seem awaited are compared with those that the waiters would open again.
+If a waiter's has no pipe, or an awaited one is nobody's, the snapshot is declined. That must show three times over the same waiters, and each time the timing must tell a FIFO of the agent's own rightly, open and closed, on the same disk. A host whose timing misleads thus still declines nothing.
+
+That ends the cases in which only the new FIFO is in use, or the first is open or deleted and the new one is idle. While a wait lasts, each snapshot walks the job's folders once more and times each FIFO.
+
+**Left.** If the new FIFO has a pipe anyway, and the first is deleted or has one too, nothing that a process can see differs from the sound case.
+
+**Not tested.** A BPF program at the entry of `fifo_open` would note each thread's inode, and so tell for certain. It is in [a patch](../../experiments/fifo_opens.patch). Our kernel refused to load it, even for root, so it has never run. Finding the function took 0.09 s, which every agent would pay.

@@ -179,8 +179,11 @@ if not (child := os.fork()): os.open("d/a", os.O_WRONLY)
 while open(f"/proc/{child}/wchan").read() not in ("wait_for_partner", "fifo_open"): pass
 %s; move()"""
 REPLACED = 'os.rename("d/a", "b"), os.mkfifo("d/a")'
-IN_USE = pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="4209: the new one has a pipe too"
+DELETED = 'os.unlink("d/a"), os.mkfifo("d/a")'
+NO_TRACE = pytest.mark.xfail(
+    strict=True,
+    raises=pytest.fail.Exception,
+    reason="4209: the first is gone, and the new one has a pipe too",
 )
 
 
@@ -189,7 +192,10 @@ IN_USE = pytest.mark.xfail(
     [
         REPLACED,
         'os.rename("d", "f"), os.rename("e", "d")',
-        pytest.param(f'{REPLACED}, os.open("d/a", os.O_RDWR)', marks=IN_USE),
+        f'{REPLACED}, os.open("d/a", os.O_RDWR)',
+        'os.rename("d", "f"), os.rename("e", "d"), os.open("d/a", os.O_RDWR)',
+        DELETED,
+        pytest.param(f'{DELETED}, os.open("d/a", os.O_RDWR)', marks=NO_TRACE),
     ],
 )
 async def test_nor_is_one_that_no_time_tells_from_the_awaited_one(start, monkeypatch, change):

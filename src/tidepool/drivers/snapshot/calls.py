@@ -81,14 +81,21 @@ class Calls:
 
     def would_lose_a_fifo(self) -> bool:
         """If so, there must be no dump."""
-        threads = (each for pid in process_tree.tree(self._init)[1:] for each in process_tree.threads(pid))
-        self._at_fifos = set(filter(fifo_waits.is_waiting, threads))
+        self._at_fifos = self._fifo_waiters()
         trusts_times = wall_lead() > self._wall_lead - fifo_search.MARGIN // 2
         try:
             self._moved = fifo_waits.moved(self._at_fifos - set(self._mender.transfers), trusts_times)
         except fifo_search.Unknown:
             return True
-        return False
+        known = {thread: each.fifo for thread, each in self._moved.items()}
+        for thread, transfer in list(self._mender.transfers.items()):
+            if isinstance(transfer, fifo_waits.Reopening):
+                known[thread] = transfer.fifo
+        return bool(self._at_fifos) and fifo_waits.are_astray(self._fifo_waiters, known, self._file.parent)
+
+    def _fifo_waiters(self) -> set[int]:
+        threads = (each for pid in process_tree.tree(self._init)[1:] for each in process_tree.threads(pid))
+        return set(filter(fifo_waits.is_waiting, threads))
 
     def before_dump(self) -> None:
         self._run(self._park_transfers)

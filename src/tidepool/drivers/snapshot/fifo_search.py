@@ -5,7 +5,7 @@ import os
 import stat
 import struct
 import time
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from typing import NamedTuple
 
 from tidepool import process_tree
@@ -86,9 +86,15 @@ def _confirmed(thread: int, fifo: File | None) -> File | None:
 
 def rule_out_others(thread: int, fifo: File) -> None:
     """No time shows that this one took the name just as the wait began, or came with its folder."""
-    for path, each, _ in _all(thread):
-        if not each.is_same(fifo) and fifo_use.seems_awaited(b"/proc/%d/root" % thread, path):
-            raise Unknown
+    if is_another_awaited(thread, [fifo]):
+        raise Unknown
+
+
+def is_another_awaited(thread: int, claimed: Iterable[File]) -> bool:
+    """Whether a FIFO of that thread's job seems awaited, and is none of those."""
+    known = {(each.inode, each.born) for each in claimed}
+    others = (path for path, each, _ in _all(thread) if (each.inode, each.born) not in known)
+    return any(fifo_use.seems_awaited(b"/proc/%d/root" % thread, path) for path in others)
 
 
 def path_of(thread: int, fifo: File | None) -> bytes:

@@ -8,8 +8,10 @@ import ctypes
 import glob
 import os
 import stat
+import tempfile
 import time
 from contextlib import ExitStack, suppress
+from pathlib import Path
 from statistics import median
 
 _SHARE = 0.7  # of the time that a new pipe takes. A FIFO's file system adds some of its own.
@@ -41,6 +43,17 @@ def seems_in_use(handle: int) -> bool:
         rounds = [[_time_to_fail(each) for each in (fifo, used, unused)] for _ in range(_TRIES)]
     making = median(new - old for _, old, new in rounds)
     return median(its - old for its, old, _ in rounds) < _SHARE * making
+
+
+def is_told_rightly(folder: Path) -> bool:
+    """Whether times can be trusted on this host, by a trial on a FIFO of our own in that folder."""
+    with suppress(OSError), tempfile.TemporaryDirectory(dir=folder) as own, ExitStack() as stack:
+        os.mkfifo(path := f"{own}/fifo")
+        stack.callback(os.close, handle := os.open(path, os.O_PATH))
+        is_told_unused = not seems_in_use(handle)
+        stack.callback(os.close, os.open(path, os.O_RDWR))
+        return is_told_unused and seems_in_use(handle)
+    return False
 
 
 def _is_open(root: bytes, fifo: bytes) -> bool:

@@ -4,7 +4,8 @@ import ctypes
 import errno
 import os
 import stat
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Collection, Iterable
+from pathlib import Path
 from typing import NamedTuple, TypeVar
 
 from tidepool import process_tree
@@ -21,6 +22,7 @@ _AT_FDCWD, _LONGEST_PATH = -100, 4096
 _OPENAT2, _RESOLVE_IN_ROOT = 437, 0x10
 LONGEST_NEW_PATH = 255  # it goes on the stack, below the red zone, and Go leaves little there
 _RED_ZONE = 128
+_TIMINGS = 3
 _libc = ctypes.CDLL(None, use_errno=True)
 
 
@@ -98,6 +100,37 @@ def moved(threads: Iterable[int], trusts_times: bool) -> dict[int, Moved]:
     if any(each.fifo and len(names[each.fifo]) > 1 for each in found.values()):  # it may be only one's
         raise Unknown
     return found
+
+
+def are_astray(waiters: Callable[[], set[int]], known: dict[int, File | None], folder: Path) -> bool:
+    """Whether the FIFOs that seem awaited are not those that the waiters would open again.
+
+    That shows a swap of which the files' times say nothing. `known` has the FIFOs that were seen to move, by
+    thread. Since a mistake costs a save, it must show repeatedly, and on a host whose timing passes a trial.
+    """
+    for _ in range(_TIMINGS):
+        before = {thread: sleeps(thread) for thread in waiters()}
+        try:
+            if not (before and _seem_astray(before, known)):
+                return False
+        except (OSError, ValueError, LookupError):  # one has gone on, or is undumpable
+            return False
+        if before != {thread: sleeps(thread) for thread in waiters()} or not fifo_use.is_told_rightly(folder):
+            return False
+    return True
+
+
+def _seem_astray(threads: Collection[int], known: dict[int, File | None]) -> bool:
+    claimed = list(known.values())
+    for thread in set(threads) - known.keys():
+        number, first, second, *_ = process_tree.read(f"/proc/{thread}/syscall").split()
+        path = _path(thread, int(number), (int(first, 16), int(second, 16)))
+        if not (fifo := path and _fifo_inside(thread, path)):
+            return False  # any FIFO may be its own
+        if not _seems_in_use(thread, path):
+            return True
+        claimed.append(fifo)
+    return fifo_search.is_another_awaited(min(threads), filter(None, claimed))
 
 
 def sleeps(thread: int) -> int:
