@@ -1,6 +1,6 @@
 # 4201: File locks vanished at a restore
 
-State: partly fixed. Two cases are declined, and one is open for jobs with very many mappings.
+State: fixed. Two cases are declined, and a lock that might not be kept fails its job aloud.
 
 Found by independent testing of snapshots. CRIU discards the locks of a descriptor that it has seen in another process, but POSIX locks are each process's own. They are now kept.
 
@@ -26,8 +26,27 @@ The last two are not sought on programs and libraries, or one job could stop the
 
 ## Attempt
 
-**Open:** a lock that is first taken after a restore is not held by an older mapping if that is beyond 1,000, is of one of dozens of opens of one file that lie out of order, or is of an `O_DIRECT` descriptor or a memfd that is sealed against writing.
+**Open in 0.5.1:** a lock that is first taken after a restore is not held by an older mapping if that is beyond 1,000, is of one of dozens of opens of one file that lie out of order, or is of an `O_DIRECT` descriptor or a memfd that is sealed against writing.
 
 The limit was taken out, and jobs with many open, mapped files were run. With 3,000 the pause grew from 1.1 to 4.1 s. With 15,000 it was 26 s, and the restore failed. With the limit that job pauses for 6 s and is restored.
+
+## Noticing it
+
+Declining such jobs worked, but then they are never saved, and almost none of them ever takes such a lock.
+So the snapshot lists the descriptors that it could not ask about. The restore marks their open files with `F_SETSIG`, which follows `dup` and `fork`, and hands `flock` and `F_OFD_SETLK` to process 1. A lock through a marked file ends the job, before it is granted, and names the file.
+Later snapshots pass the marks on. A job with nothing in doubt gets no such filter.
+
+| Option | Why not |
+|---|---|
+| Send the job back | The same snapshot restores in the same way. |
+| Go by the inode | A lock through a new descriptor is sound, and usual: HDF5 takes one at each open. |
+| Keep a copy of the descriptor to compare with | That would itself keep the lock. |
+| Fail only when the descriptor is closed | Every `close` would be handed over. |
+
+**Wrong turn.** The first restore crashed the engine, because the diverter sent every call that it did not know into the shim.
+
+**Cost.** Such a job fails though it might have unlocked the file before it closed it, and `F_GETSIG` shows 63. Its locks take a round trip to process 1.
+
+**Not doubted.** A mapping whose own descriptor is closed is not compared with the descriptors of another process that maps the same file. Workers that each map a file and lock it through a second open would otherwise all fail.
 
 Tests: tests/snapshot/test_mapped_locks.py, and "POSIX locks through an inherited descriptor" in tests/snapshot/test_shared_state.py.

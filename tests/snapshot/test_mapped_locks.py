@@ -122,7 +122,30 @@ async def test_whose_flock_it_is_on_a_read_only_mount_is_not_guessed(start):
         await job.save()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="4201: asking about each would take too long")
-async def test_so_is_one_on_the_last_of_1100_mappings(moved):
-    program = "file = os.open('f', 2); kept = [new(P, 1, file) for _ in range(1100)]; move(); take(file); os.close(file); assert is_locked()"
-    await moved(PROGRAM + TAKERS["flock"] + TOOLS + program)
+MANY = "file = os.open('f', 2); kept = [new(P, 1, file) for _ in range(1100)]"
+UNTIED = {
+    "1,100 mappings": MANY,
+    "1,100 that are gone but one": f"{MANY}; move(); file = os.dup(file); [libc.munmap(L(at), P) for at in kept[1:]]",
+    "direct": "new(P, 1, file := os.open('f', os.O_RDWR | os.O_DIRECT))",
+    "only a child's": "file = os.open('f', 2); worker(lambda: (new(P, 1, file), os.close(file)))",
+}
+
+
+@pytest.mark.parametrize("taker", TAKERS)
+@pytest.mark.parametrize("case", UNTIED)
+async def test_one_that_an_older_mapping_might_not_hold_fails_the_job_aloud(start, case, taker):
+    job = await start(
+        python=f"{PROGRAM}{TAKERS[taker]}{TOOLS}{UNTIED[case]}; move(); take(file); print('on')"
+    )
+    while await job.at_move():
+        await job.restore(await job.save())
+        job.go_on()
+    result = await job.finish()
+    assert (result.outcome.exit_code, result.stdout) == (1, "")
+    assert result.outcome.detail.startswith("it locked '/work/f' after a restore")
+
+
+@pytest.mark.parametrize("taker", TAKERS)
+async def test_such_a_job_may_lock_whatever_it_opens_afresh(moved, taker):
+    program = f"{MANY}; take(old := open('g', 'w')); move(); take(old); take(other := os.open('f', 2)); move(); assert is_locked()"
+    await moved(PROGRAM + TAKERS[taker] + TOOLS + program)

@@ -143,7 +143,9 @@ EXPORT int lead_in(void) {
 }
 
 static int is_trapped(void) {
-    switch (call->data.nr) { case __NR_exit: case __NR_exit_group: case __NR_fallocate: return 0; }
+    switch (call->data.nr) { /* process 1 only watches these */
+    case __NR_exit: case __NR_exit_group: case __NR_fallocate: case __NR_flock: case __NR_fcntl: return 0;
+    }
     return call->data.arch == AUDIT_ARCH_X86_64 && !(call->data.nr == __NR_rt_sigaction && call->data.args[0] == RESTORED);
 }
 

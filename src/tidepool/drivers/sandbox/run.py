@@ -243,6 +243,8 @@ class Run(ABC):
             return Outcome(Cause.CANNOT_START, 127, detail)
         if kind == "cannot_watch":
             return Outcome(Cause.HOST_FAULT, detail=f"the sandbox cannot watch the job: {detail}")
+        if kind == "unkept":  # a promise to the job, which a restore has broken
+            return Outcome(Cause.EXITED, 1, detail)
         if kind == "too_much":
             return usage.over_disk_limit(int(detail), self._launch.limits.disk)
         if kind == "no_room":

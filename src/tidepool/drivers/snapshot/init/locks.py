@@ -14,6 +14,7 @@ from functools import cmp_to_key
 from itertools import groupby
 
 from tidepool.drivers.sandbox.init.seccomp import libc
+from tidepool.drivers.snapshot.init import later_locks
 from tidepool.drivers.snapshot.init.borrowing import Borrowed
 from tidepool.drivers.snapshot.init.job import Descriptor, Job, MappedFile, Mapping, Process, read, write
 from tidepool.drivers.snapshot.init.nameless import TOPS
@@ -23,6 +24,9 @@ from tidepool.drivers.snapshot.layout import SHARED_FILES
 TYPE_CHECKING = False  # importing `typing` would slow every start
 if TYPE_CHECKING:
     from collections.abc import Iterator
+    from typing import Any
+
+    from tidepool.drivers.sandbox.init.seccomp import Watcher
 
     Lock = tuple[int, bool, int, int, int]  # its taker, whether it is an flock, its type, start and length
     View = tuple[Process, Mapping]
@@ -42,9 +46,12 @@ class MappedLocks(Part):
         # For each inode: the locks that no descriptor has, all its uses, and whether it is the job's own.
         self._files: list[tuple[OpenFile, bool]] = []
         self._questions: list[str] = []
+        self._in_doubt: list[Descriptor] = []  # whose open files may have mappings that were not asked about
+        self._unasked: dict[str, list[int]] = {}  # by question, the descriptors that it leaves out
+        self._later_locks = later_locks.LaterLocks()
 
     def check(self, job: Job) -> None:
-        self._files = []
+        self._files, self._in_doubt, self._unasked = [], [], {}
         files = {_name(file.views[0][1]): file for file in job.mapped_files(("/",))}
         own = {name for name, file in files.items() if _is_own(file)}
         data = {name for name, file in files.items() if all("x" not in its.rights for _, its in file.views)}
@@ -63,6 +70,10 @@ class MappedLocks(Part):
                 self._files.append(((left, views, descriptors), name in own))
                 tries = len(descriptors) if is_locked else max(3, _FEW // len(views))
                 self._ask(job, views, descriptors, bool(left), tries)
+            else:
+                self._in_doubt += descriptors
+            if self._later_locks.is_on:
+                self._in_doubt += filter(later_locks.is_marked, descriptors)
         write(f"{job.image}/{SHARED_FILES}", json.dumps(shared))
 
     def _ask(
@@ -76,17 +87,47 @@ class MappedLocks(Part):
                 uses += [*starts.values()][:_FEW]
                 starts[_origin(mapping)] = mapping.start
             self._questions.append(path := _question(job, process, mapping))
+            self._unasked[path] = numbers[tries:]
             with open(path, "wb") as file:
                 file.writelines(map(_USE.pack, uses))
 
-    def save(self, job: Job) -> None:
-        files = [each for file, own in self._files for each in _open_files(job, *file, own) if each[1]]
+    def save(self, job: Job) -> "list[tuple[int, int]]":
+        """Its record is the descriptors that are in doubt."""
+        files: list[OpenFile] = []
+        for file, own in self._files:
+            files += (its := [each for each in _open_files(job, *file, own) if each[1]])
+            self._doubt_the_untied(job, file[1], file[2], its)
         with open(f"{job.image}/mapped-locks", "wb") as table:
             for number, (locks, views, descriptors) in enumerate(files):
                 flags = int(descriptors[0].info["flags"], 8) if descriptors else -1
                 uses = [(process.pid, mapping.start) for process, mapping in views]
                 for use in uses + [(each.pid, ~each.number) for each in descriptors]:
                     table.writelines(_ROW.pack(*use, number, flags, *lock[1:]) for lock in locks or [_NONE])
+        return sorted({(each.pid, each.number) for each in self._in_doubt if _can_be_locked(each)})
+
+    def _doubt_the_untied(
+        self, job: Job, views: "list[View]", descriptors: "list[Descriptor]", files: "list[OpenFile]"
+    ) -> None:
+        """A mapping is only compared with its own process's descriptors, and not with all of many."""
+        tied = {id(mapping) for file in files if file[2] for _, mapping in file[1]}
+        if not (untied := [(process, mapping) for process, mapping in views if id(mapping) not in tied]):
+            return
+        left_out = {(view[0].pid, at) for view in untied for at in self._unasked[_question(job, *view)]}
+        mappers = {process.pid for process, _ in views}
+        for same in _by_open_file(descriptors):
+            is_elsewhere = mappers.isdisjoint(each.pid for each in same)
+            if "lock" not in same[0].info and (
+                is_elsewhere or any((each.pid, each.number) in left_out for each in same)
+            ):
+                self._in_doubt += same
+
+    def watchers(self, record: "Any") -> "list[Watcher]":
+        return [self._later_locks] if record else []
+
+    def restore(self, job: Job, record: "Any") -> None:
+        for pid, number in record or ():
+            later_locks.mark(Descriptor(int(pid), int(number)))
+        self._later_locks.is_on = bool(record)
 
     def release(self) -> None:
         while self._questions:
@@ -117,6 +158,10 @@ def _name(mapping: Mapping) -> str:
 def _is_own(file: MappedFile) -> bool:
     is_read_only = file.way and os.statvfs(file.way).f_flag & os.ST_RDONLY
     return file.views[0][1].path.startswith((*TOPS, "/memfd:")) and not is_read_only
+
+
+def _can_be_locked(each: Descriptor) -> bool:
+    return not int(each.info["flags"], 8) & os.O_PATH
 
 
 def _is_plain(each: Descriptor) -> bool:

@@ -138,6 +138,7 @@ def main(
             start(command, environment, first_pid, oom_score, nice)
         else:
             init.withdraw()
+            watchers += snapshots.watchers()
             snapshots.restore(
                 traps.listen(identity.shim, identity.places, watchers, exits, bool(identity.raw_shift)),
                 rehearses,

@@ -6,6 +6,8 @@ TYPE_CHECKING = False  # importing `typing` would slow every start
 if TYPE_CHECKING:
     from typing import Any
 
+    from tidepool.drivers.sandbox.init.seccomp import Watcher
+
 
 class Decline(Exception):
     """The job holds something that would not come back exactly. The text names it, and the way out."""
@@ -41,6 +43,10 @@ class Part:
 
     def release(self) -> None:
         """The job runs again, whether it was saved or not."""
+
+    def watchers(self, record: "Any") -> "list[Watcher]":
+        """Of the calls that the job makes after this restore."""
+        return []
 
     def prepare(self, image: str, record: "Any") -> None:
         """Before CRIU restores. The record is another host's, and so is hostile input."""

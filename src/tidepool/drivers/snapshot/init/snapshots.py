@@ -17,6 +17,8 @@ if TYPE_CHECKING:
     from collections.abc import Callable
     from typing import Any
 
+    from tidepool.drivers.sandbox.init.seccomp import Watcher
+
 LAST_PID = "/proc/sys/kernel/ns_last_pid"
 _SET_PIPE_SIZE, _GET_PIPE_SIZE = 1031, 1032
 
@@ -68,6 +70,9 @@ class Snapshots:
 
     def record_of(self, part: Part) -> "Any":
         return self._records["parts"][part.name]
+
+    def watchers(self) -> "list[Watcher]":
+        return [each for part in self._parts for each in part.watchers(self._records["parts"].get(part.name))]
 
     def restore(self, under_filter: "Callable[[Callable[[], int]], int]", rehearses: bool) -> None:
         self._criu.under_filter = under_filter
