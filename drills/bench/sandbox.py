@@ -30,8 +30,10 @@ async def running(*command: str) -> AsyncIterator[tuple[Sandbox, Path]]:
     with tempfile.TemporaryDirectory() as folder:
         work, scratch, stdout, stderr = (Path(folder, name) for name in ("work", "scratch", "out", "err"))
         work.mkdir()
-        spec = JobSpec(command, checkpoint="files")
-        launch = Launch(JobId("1"), 0, 1, 0, spec, spec.needs, work, scratch, stdout, stderr)
+        spec = JobSpec(command, checkpoint="exit")
+        launch = Launch(
+            JobId("1"), 0, 1, 0, spec, spec.needs, work, scratch, stdout, stderr, makes_offers=True
+        )
         sandbox = await ProcessRuntime().start(launch)
         try:
             yield sandbox, stdout
@@ -57,7 +59,6 @@ async def time_starts() -> None:
 
 async def weigh_init() -> None:
     async with running("sh", "-c", "printf x >&$TIDEPOOL_FD; exec sleep 99") as (sandbox, _):
-        sandbox.set_wanted(True)
         await sandbox.next_event()
         init = process_tree.tree(os.getpid())[2]
         before = cpu_seconds(init)
@@ -70,7 +71,6 @@ async def weigh_init() -> None:
 async def time_freezes(threads: int) -> None:
     walls = []
     async with running("python3", "-c", OPENING + OFFERING.format(threads=threads)) as (sandbox, _):
-        sandbox.set_wanted(True)
         for _ in range(FREEZES):
             await sandbox.next_event()
             began = time.perf_counter()

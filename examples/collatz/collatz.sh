@@ -1,6 +1,6 @@
 #!/bin/sh
 # Prints each number up to LIMIT whose Collatz path is longer than any before: collatz.sh LIMIT BATCH.
-# After each batch it exits with 85, which offers a safe point and has it started again.
+# After each batch it exits with 85, so that it can be saved, and is started again.
 set -eu
 limit=$1 batch=$2 number=0 longest=-1
 [ ! -e progress ] || read -r number longest <progress

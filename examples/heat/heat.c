@@ -1,6 +1,5 @@
 /* Heat spreading through a square plate from its top edge: heat SIDE STEPS.
  * The whole state is one mapped file, so there is no code to save or load it. */
-#include <errno.h>
 #include <fcntl.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -17,14 +16,9 @@ static void fail(const char *what) {
     exit(1);
 }
 
-static void safe_point(void) {
-    const char *descriptor = getenv("TIDEPOOL_FD");
-    char answer;
-    if (!descriptor) return;
-    fflush(stdout);
-    if (write(atoi(descriptor), "x", 1) != 1) fail("offering a safe point");
-    while (read(atoi(descriptor), &answer, 1) < 0)
-        if (errno != EINTR) fail("waiting at a safe point");
+static int is_save_due(void) {
+    const char *path = getenv("TIDEPOOL_DUE");
+    return path && access(path, F_OK) == 0;
 }
 
 static struct plate *map_plate(long side) {
@@ -56,7 +50,7 @@ int main(int argc, char **argv) {
     while (plate->step < steps) {
         double mean = relax(plate->cell, side);
         if (++plate->step % 100 == 0) printf("step %ld mean %.9f\n", plate->step, mean);
-        safe_point();
+        if (is_save_due()) return 85; /* it is saved, and started again */
     }
     return 0;
 }

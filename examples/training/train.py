@@ -57,8 +57,9 @@ def main(epochs):
         batches = generator.permutation(POINTS).reshape(-1, BATCH)
         loss = np.mean([learn(weights, velocities, points[batch], labels[batch]) for batch in batches])
         print(f"epoch {epoch} loss {loss:.12f}")
-        STATE.write_bytes(pickle.dumps((epoch, weights, velocities, generator)))
-        guest.safe_point()
+        if guest.due():
+            STATE.write_bytes(pickle.dumps((epoch, weights, velocities, generator)))
+            sys.exit(85)  # it is saved, and started again
     np.save("weights.npy", np.concatenate([weight.ravel() for weight in weights]))
 
 

@@ -9,13 +9,14 @@ import subprocess
 import pytest
 from msgspec.structs import replace
 
+from tests.exits import exit_after
 from tests.server.test_forwarded_authority import DISGUISES, FOR_MEMBERS, ask
 from tidepool.client import Client, JobSpec, JobState, TidepoolError
 from tidepool.net.tls import visitor_context
 
 BROKERS, SITE, TASKS = ("broker1", "broker2", "broker3"), "campus1-site", 8
 CHAIN = """
-import hashlib, os, time
+import hashlib, os, sys, time
 from tidepool import guest
 open("chain", "a").close()
 links = [os.environ["TIDEPOOL_TASK"], *open("chain").read().split()]
@@ -24,13 +25,14 @@ while not os.path.exists("/tmp/finish-" + os.environ["TIDEPOOL_JOB"]):
     print(links[-1])
     with open("chain", "a") as chain:
         print(links[-1], file=chain)
-    guest.safe_point()
+    if guest.due():
+        sys.exit(85)
     time.sleep(0.2)
 """
 LOUD = """
-from tidepool import guest
-for step in range(4):
-    print("x" * (6 << 20)); guest.safe_point(); print(step); guest.safe_point()
+import os, sys
+if (step := len(os.listdir())) < 8:
+    print(step // 2 if step % 2 else "x" * (6 << 20)); os.mkdir(str(step)); sys.exit(85)
 """
 SMALL = {"memory": 128 << 20, "disk": 20 << 20}
 
@@ -52,18 +54,16 @@ def leave_a_request_in_a_paused_follower(world):
     with Client(replace(config, brokers=tuple(sorted(config.brokers, key=address.__ne__)))) as client:
         client.me()
         world.local("pause", follower)
-        job = client.submit(JobSpec(("true",), checkpoint="files", name="once", **SMALL))
+        job = client.submit(JobSpec(("true",), checkpoint="exit", name="once", **SMALL))
         client.wait(job, timeout=120)
         client.remove(job)
     world.local("resume", follower)
 
 
 def submit_jobs_that_strain_a_node(world):
-    often = JobSpec(
-        ("sh", "-c", "cat $TIDEPOOL_SAFE_POINT"), checkpoint="files", checkpoint_every=1e-200, **SMALL
-    )
+    often = JobSpec(("sh", "-c", exit_after()), checkpoint="exit", checkpoint_every=1e-200, **SMALL)
     for job in world.client.submit_many(
-        [often, JobSpec(("python3", "-c", LOUD), checkpoint="files", **SMALL)]
+        [often, JobSpec(("python3", "-c", LOUD), checkpoint="exit", **SMALL)]
     ):
         assert world.client.wait(job, timeout=240).state is JobState.SUCCEEDED
 
@@ -86,7 +86,7 @@ def fill_the_brokers(world):
                     ada.submit(
                         JobSpec(
                             ("sleep", "600"),
-                            checkpoint="files",
+                            checkpoint="exit",
                             env={"A": secrets.token_hex(60_000)},
                             **SMALL,
                         )
@@ -105,7 +105,7 @@ def test_a_batch_ends_exactly_right(mount, up):
         world.local("start", name)
     world.run("brokers", "--wait")
     batch = world.client.submit(
-        JobSpec(("python3", "-c", CHAIN), checkpoint="files", array=TASKS, checkpoint_every=1.0, **SMALL)
+        JobSpec(("python3", "-c", CHAIN), checkpoint="exit", array=TASKS, checkpoint_every=1.0, **SMALL)
     )
     jobs = [f"{batch}.{task}" for task in range(TASKS)]
     for job in jobs:

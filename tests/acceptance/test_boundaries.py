@@ -25,14 +25,15 @@ from tidepool.node.version import VERSION
 LINKER = """
 if [ ! -L file ]; then
     ln -s "$1/diary" file; ln -s "$1" folder; ln -s ../../../../credentials keys
-    printf x >&$TIDEPOOL_FD; until [ -e /tmp/finish-$TIDEPOOL_JOB ]; do sleep 1; done
+    exit 85
 fi
+until [ -e /tmp/finish-$TIDEPOOL_JOB ]; do sleep 1; done
 cat file folder/diary keys/* "$2"/nodes/*/credentials/* "$2/client.toml" 2>/dev/null
 python3 -c 'import socket, sys; print(socket.socket().connect_ex((sys.argv[1], int(sys.argv[2]))))' "$3" "$4"
 """
 
 
-@pytest.mark.parametrize("kind", ["snapshot", "files"])
+@pytest.mark.parametrize("kind", ["snapshot", "exit"])
 def test_a_job_reaches_nothing_outside_and_its_links_lead_capture_and_fetch_nowhere(up, tmp_path, kind):
     world, home, secret = up(), tmp_path / "home", secrets.token_hex()
     home.mkdir()

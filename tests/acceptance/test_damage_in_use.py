@@ -21,11 +21,9 @@ def test_no_checkpoint_counts_after_a_job_has_read_damaged_data(up, tmp_path):
     world = up()
     script = "[ $TIDEPOOL_EPOCH = 1 ] && until [ -e /tmp/finish-$TIDEPOOL_JOB ]; do sleep 0.1; done; "
     script += "[ -e read ] || cp /data/table read; "
-    script += (
-        "while [ $TIDEPOOL_EPOCH = 1 ]; do cat $TIDEPOOL_SAFE_POINT >/dev/null; sleep 0.1; done; cat read"
-    )
+    script += "[ $TIDEPOOL_EPOCH != 1 ] || { sleep 0.1; exit 85; }; cat read"
     job = world.submit(
-        "--checkpoint=files",
+        "--checkpoint=exit",
         "--data",
         tmp_path / "table",
         "--checkpoint-every",
@@ -61,7 +59,7 @@ def test_nor_does_what_it_printed_before_its_time_limit(up, tmp_path):
     (tmp_path / "table").write_text("right")
     world = up(labs=1)
     script = "until grep wrong /data/table; do sleep 0.1; done; sleep 600"
-    flags = "--checkpoint=files", "--time-limit=3s", "--data", tmp_path / "table"
+    flags = "--checkpoint=exit", "--time-limit=3s", "--data", tmp_path / "table"
     job = world.submit(*flags, "--", "sh", "-c", script)
     world.until(lambda: world.job_processes("lab1-host1") or world.client.status(job).is_over)
     for table in world.node("lab1-host1").glob("data/work/inputs/*/files/data"):

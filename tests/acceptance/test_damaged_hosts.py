@@ -6,7 +6,8 @@ from contextlib import suppress
 
 import pytest
 
-from tests.acceptance.twins import EXIT_IF_DUE, both_ways
+from tests.acceptance.twins import both_ways
+from tests.exits import EXIT_IF_DUE
 from tests.live_folders import found_in
 
 pytestmark = pytest.mark.timeout(180)

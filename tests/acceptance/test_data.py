@@ -12,9 +12,9 @@ from tidepool.host.inputs.cache import data_in
 
 MIB = 1 << 20
 READER = """
-cat /data/table.txt; cksum < '/data/my ref/large'
+[ -e /tmp/read ] || { cat /data/table.txt; cksum < '/data/my ref/large'; : >/tmp/read; }
 ! touch '/data/my ref/new' /data/table.txt 2>/dev/null || exit 1
-while [ $TIDEPOOL_CHECKPOINT = 0 ]; do printf x >&$TIDEPOOL_FD; read _ <&$TIDEPOOL_FD; sleep 0.1; done
+[ $TIDEPOOL_CHECKPOINT != 0 ] || { sleep 0.1; exit 85; }
 """
 
 
@@ -32,7 +32,7 @@ def job_file(tmp_path):
 
 def test_data_is_in_no_checkpoint_and_a_restore_needs_neither_runner_nor_vault(up, job_file):
     world = up(labs=['disk = "200MB"'] * 3)  # of which a cache may otherwise take only a tenth
-    job = world.submit("--checkpoint=files", job_file)
+    job = world.submit("--checkpoint=exit", job_file)
     view = world.saved(job)
     copies = world.path.glob("nodes/*/data/copies/**/*")
     assert sum(path.stat().st_blocks * 512 for path in copies if path.is_file()) < 4 * MIB
@@ -69,9 +69,9 @@ def test_check_gives_a_job_its_data_and_a_flag_replaces_that_of_the_same_name(ti
     }
     (tmp_path / "read.sh").write_text(
         "[ -e n ] || echo 0 > n; while n=$(cat n); [ $n -lt 9 ]; do cat /data/table.txt || exit\n"
-        "echo $((n + 1)) > n; printf x >&$TIDEPOOL_FD; read _ <&$TIDEPOOL_FD; done"
+        "echo $((n + 1)) > n; exit 85; done"
     )
-    job_file.write_text(f'checkpoint = "files"\n{job_file.read_text()}')
+    job_file.write_text(f'checkpoint = "exit"\n{job_file.read_text()}')
     assert "resumes properly: 9 lines" in tidepool("check", job_file).stdout
 
 

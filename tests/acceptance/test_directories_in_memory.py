@@ -16,12 +16,15 @@ from tidepool import guest
 
 where = subprocess.check_output(["stat", "-f", "-c", "%T", "."], text=True).strip()
 steps = Path("steps")
+def save_if_due():
+    if guest.due():
+        sys.exit(85)
 def step(name):
     done = steps.read_text().split() if steps.exists() else []
     if name not in done:
         steps.write_text(" ".join([*done, name]))
         print(name, "in memory" if where == "tmpfs" else "on disk", flush=True)
-    guest.safe_point()
+    save_if_due()
     return done
 """
 REWRITES = """
@@ -56,7 +59,7 @@ def on_disk(tmp_path):
 def test_a_job_that_fits_lives_in_memory_and_gives_it_back(up):
     world = up()
     program = PROGRAM + "while os.environ['TIDEPOOL_EPOCH'] == '1': step('one'); time.sleep(0.1)\nstep('two')"
-    job = world.submit("--checkpoint=files", "--memory=200MB", "--disk=300MB", "--", "python3", "-c", program)
+    job = world.submit("--checkpoint=exit", "--memory=200MB", "--disk=300MB", "--", "python3", "-c", program)
     host = world.saved(job).host
     [work] = set(_directories(world, host))
     assert work.is_dir()
@@ -70,7 +73,7 @@ def test_a_job_that_fits_lives_in_memory_and_gives_it_back(up):
 def test_a_job_that_rewrites_much_moves_into_memory_and_out_when_it_outgrows_it(up):
     world = up(labs=['memory = "512MB"'] * 3)
     flags = ("--memory=64MB", "--checkpoint-every=1s", "--results=steps")
-    job = world.submit("--checkpoint=files", *flags, "--", "python3", "-c", PROGRAM + REWRITES)
+    job = world.submit("--checkpoint=exit", *flags, "--", "python3", "-c", PROGRAM + REWRITES)
     world.status(job, lambda view: view.is_over)
     lines = world.run("logs", job).stdout.splitlines()
     assert lines[:2] == ["started on disk", "mapped in memory"]
@@ -101,7 +104,7 @@ while where != "tmpfs":
 step("mapped")
 """
     job = world.submit(
-        "--checkpoint=files", "--memory=64MB", "--results=steps", "--", "python3", "-c", PROGRAM + maps
+        "--checkpoint=exit", "--memory=64MB", "--results=steps", "--", "python3", "-c", PROGRAM + maps
     )
     world.status(job, lambda view: view.is_over)
     assert world.run("logs", job).stdout == "mapped in memory\n"
@@ -115,13 +118,13 @@ def test_a_job_whose_files_are_cleaned_out_of_memory_goes_back_to_its_checkpoint
     program = f"""
 step("one")
 while os.environ["TIDEPOOL_EPOCH"] == "1" and (steps.exists() or {then == "saves"}):
-    guest.safe_point()
+    save_if_due()
     time.sleep(0.05)
 print(steps.exists())
 sys.exit({then == "fails"} and not steps.exists())
 """
     flags = ("--memory=200MB", "--disk=300MB", "--checkpoint-every=1s")
-    job = world.submit("--checkpoint=files", *flags, "--", "python3", "-c", PROGRAM + program)
+    job = world.submit("--checkpoint=exit", *flags, "--", "python3", "-c", PROGRAM + program)
     [work] = set(_directories(world, world.saved(job).host))
     subprocess.run(["find", work.parent, "-type", "f", "-delete"], check=True)
     world.status(job, lambda view: view.is_over)

@@ -15,7 +15,8 @@ def test_after_exit_85(up):
 @pytest.mark.parametrize(("results", "state"), [("log", "failed"), ("again", "succeeded")])
 def test_after_a_restore_if_it_is_a_result(up, results, state):
     world = up()
-    script = STEPS.format("cat $TIDEPOOL_SAFE_POINT; sleep 500")
-    job = world.submit("--checkpoint=files", "--results", results, "--", "sh", "-c", script)
+    script = STEPS.format("exit 85")
+    script = f"[ -e again ] && [ $TIDEPOOL_CHECKPOINT = 0 ] && sleep 500; {script}"
+    job = world.submit("--checkpoint=exit", "--results", results, "--", "sh", "-c", script)
     world.local("kill", world.saved(job).host)
     assert world.status(job, lambda view: view.is_over).state == state

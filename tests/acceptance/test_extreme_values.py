@@ -37,7 +37,7 @@ EXTREMES = {
     "checkpoint_signal": ["SIGRTMAX", "SIGRTMIN", "SIGSEGV", "SIGCONT", "SIGTSTP", "SIGCHLD"],
     "runtime": ["vm"],
     "restart_files": [("*",), tuple(f"{number}.*" for number in range(limits.MAX_RESTART_GLOBS))],
-    "checkpoint": ["files", "snapshot", ""],
+    "checkpoint": ["exit", "files", "snapshot", ""],
     "success_codes": [(255,), tuple(range(85)), (-1,), (1 << 70,)],
     "after": [("1",), ("0",), ("9" * 100,), ("1.0", "1", "1")],
     "workdir": ["/", "/tmp/a b/\\", "/work/x", "/usr/x", "/" + "a/" * 500 + "a", "/dev/shm/x"],

@@ -14,7 +14,7 @@ SMALL, ROOMY = "lab1-host1", "lab2-host1"
 LABS = ['labels = ["runner", "small"]\nslots = 2', 'labels = ["runner"]', "", ""]
 COUNT = "echo $(head -c 60000000 /dev/zero >{0}/big 2>/dev/null; wc -c <{0}/big; rm {0}/big)"
 WAIT = "touch /tmp/waiting; until [ -e /tmp/go ] || [ $TIDEPOOL_EPOCH -gt 1 ]; do sleep 0.01; done; "
-BOTH_KINDS = pytest.mark.parametrize("kind", ["snapshot", "files"])
+BOTH_KINDS = pytest.mark.parametrize("kind", ["snapshot", "exit"])
 
 
 @pytest.fixture

@@ -1,5 +1,7 @@
 """`hold` says that a job is held only if it is."""
 
+from tests.exits import exit_after
+
 
 def test_a_job_whose_filter_is_still_at_work_is_saved_and_held(up):
     world = up()
@@ -11,8 +13,8 @@ def test_a_job_whose_filter_is_still_at_work_is_saved_and_held(up):
 
 def test_one_that_ends_before_it_can_be_saved_is_not_called_held(up):
     world = up()
-    script = "cat $TIDEPOOL_SAFE_POINT; until [ -e $TIDEPOOL_DUE ]; do sleep 0.1; done"
-    job = world.submit("--checkpoint=files", "--checkpoint-every=1h", "--", "sh", "-c", script)
+    script = f"{exit_after()}; until [ -e $TIDEPOOL_DUE ]; do sleep 0.1; done"
+    job = world.submit("--checkpoint=exit", "--checkpoint-every=1h", "--", "sh", "-c", script)
     world.saved(job)
     said = world.run("hold", job, check=False).stderr
     assert "1 job ended first" in said and "1 job held" not in said

@@ -31,7 +31,8 @@ JOBS = {
     ],
     "files": [
         ("{} background >>log; cat log", "--checkpoint=files"),
-        ("set -o pipefail; {} 85 | tee -a log", "--checkpoint=files"),
+        ("{} offers | sed s/x/y/ | tee log", "--checkpoint=files"),
+        ("set -o pipefail; {} 85 | tee -a log", "--checkpoint=exit"),
     ],
 }
 
@@ -58,8 +59,8 @@ def test_a_restart_file_outside_the_jobs_directory_is_refused(up):
     assert refused.returncode and "inside the job's directory" in refused.stderr
 
 
-def test_status_tells_a_job_of_files_that_never_offers_how_to_be_saved(up):
+def test_status_tells_a_job_that_never_exits_with_85_how_to_be_saved(up):
     world = up()
-    job = world.submit("--checkpoint=files", "--checkpoint-every=1s", "--", "sleep", "600")
-    view = world.status(job, lambda view: "call tidepool.guest.safe_point()" in view.reason)
-    assert ('leave out checkpoint = "files"' in view.reason, view.saved_checkpoint) == (True, 0)
+    job = world.submit("--checkpoint=exit", "--checkpoint-every=1s", "--", "sleep", "600")
+    view = world.status(job, lambda view: "exit with 85" in view.reason)
+    assert ('leave out checkpoint = "exit"' in view.reason, view.saved_checkpoint) == (True, 0)

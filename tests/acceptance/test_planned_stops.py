@@ -39,7 +39,7 @@ def test_each_command_gets_the_work_that_was_done_before_it(up, tmp_path, monkey
 
 def test_a_job_that_cannot_be_saved_is_held_all_the_same_and_its_owner_is_told(up):
     world = up()
-    job = world.submit("--checkpoint=files", "--", "sleep", "1000")
+    job = world.submit("--checkpoint=exit", "--", "sleep", "1000")
     world.status(job, lambda view: view.host)
     assert "1 job could not be saved" in world.run("save", job, check=False).stderr
     assert "1 job could not be saved" in world.run("hold", job).stderr

@@ -5,7 +5,8 @@ import shutil
 import pytest
 
 from tests.acceptance.test_after_a_restore import BROKER, SITE, back_up, has_heard_of
-from tests.acceptance.twins import EXIT_IF_DUE, both_ways
+from tests.acceptance.twins import both_ways
+from tests.exits import EXIT_IF_DUE
 
 COUNT = f"""
 until [ -e /tmp/finish-$TIDEPOOL_JOB ]; do

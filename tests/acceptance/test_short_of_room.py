@@ -43,7 +43,7 @@ def test_a_full_peer_is_sent_nothing_and_takes_copies_again_once_it_has_room(up)
 def test_status_says_when_the_runner_has_no_room_for_a_snapshot(up):
     world = up(labs=[RUNNER + '\ndisk = "516MB"', "", ""])
     neighbour = world.submit(
-        "--label", "runner", "--disk", "256MB", "--checkpoint=files", "--", "sleep", "1000"
+        "--label", "runner", "--disk", "256MB", "--checkpoint=exit", "--", "sleep", "1000"
     )
     world.status(neighbour, lambda view: view.state == "running")
     job = world.record(

@@ -23,7 +23,7 @@ def test_a_pause_of_its_host_is_no_running_time(up):
 @pytest.mark.parametrize("loss", ["kill", "reclaim"])
 def test_neither_is_the_work_that_a_lost_host_took_with_it(up, loss):
     world = up(labs=2)
-    job = world.submit("--time-limit", "10s", "--checkpoint", "files", "--", "sleep", "1000")
+    job = world.submit("--time-limit", "10s", "--checkpoint", "exit", "--", "sleep", "1000")
     host = world.status(job, lambda view: view.state == "running").host
     time.sleep(3)
     world.local(loss, host) if loss == "kill" else world.run("host", loss, world.node(host))

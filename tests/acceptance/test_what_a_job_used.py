@@ -33,8 +33,8 @@ def test_the_figures_outlast_the_host_that_measured_them(up):
 def test_cpu_adds_up_over_exits_with_85_and_a_held_job_shows_what_it_took(up):
     world = up()
     program = SPENDS + "import os; spend(0.5); os.path.exists('once') or os.mkdir('once') or exit(85)"
-    twice = world.submit("--checkpoint=files", "--", "python3", "-c", program)
+    twice = world.submit("--checkpoint=exit", "--", "python3", "-c", program)
     large = "import time; x = b'x' * (90 << 20); time.sleep(100)"
-    held = world.submit("--checkpoint=files", "--memory=50MB", "--", "python3", "-c", large)
+    held = world.submit("--checkpoint=exit", "--memory=50MB", "--", "python3", "-c", large)
     assert 1 <= world.client.wait(twice).cpu_seconds < 2
     assert world.status(held, lambda view: view.state == "held").peak_memory > 50 << 20

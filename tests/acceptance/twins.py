@@ -3,5 +3,3 @@
 import pytest
 
 both_ways = pytest.mark.parametrize("checkpoint", ["exit", "snapshot"])
-
-EXIT_IF_DUE = "[ ! -e $TIDEPOOL_DUE ] || exit 85"  # which it never is under snapshots

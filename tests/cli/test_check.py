@@ -1,24 +1,29 @@
 """`tidepool check`, on jobs that resume well and badly."""
 
 import os
+import shlex
 
 import pytest
 
+from tests.exits import EXIT_IF_DUE
 from tidepool.drivers.sandbox import memory_folders
 
-OFFER = "printf x >&$TIDEPOOL_FD; read _ <&$TIDEPOOL_FD"
 LOAD = "n=$(cat n 2>/dev/null || echo 0)"
 WITHIN = "--within=24s"  # of the clock. A resumed run gets an eighth, so these jobs keep off the disk.
-WHEN_DUE = f'if [ -e "$TIDEPOOL_DUE" ]; then echo $n > n; {OFFER}; fi'
+WHEN_DUE = 'if [ -e "$TIDEPOOL_DUE" ]; then echo $n > n; exit 85; fi'
 
 
-def counting(step, start=LOAD, until=12, save="echo $n > n", offer=OFFER, end=":"):
-    return f"{start}; while [ $n -lt {until} ]; do n=$((n+1)); {step}; {save}; {offer}; done; {end}"
+def counting(step, start=LOAD, until=12, save="echo $n > n", leave=EXIT_IF_DUE, end=":"):
+    return f"{start}; while [ $n -lt {until} ]; do n=$((n+1)); {step}; {save}; {leave}; done; {end}"
+
+
+def behind(script, stage):
+    return f"exec bash -o pipefail -c {shlex.quote(f'({script}) | {stage}')}"
 
 
 @pytest.fixture
 def check(tmp_path, memory_path, tidepool):
-    def run(script, *flags, more="", kind="files"):
+    def run(script, *flags, more="", kind="exit"):
         more += f'\ncheckpoint = "{kind}"'
         (tmp_path / "run.sh").write_text(script)
         (tmp_path / "job.toml").write_text(f'command = ["sh", "run.sh"]\ninputs = ["run.sh"]\n{more}')
@@ -38,21 +43,20 @@ JOBS = {
         "12 lines of stdout and 2 results match",
     ),
     "exit 85": (f"{LOAD}; [ $n = 4 ] && exit; echo $n; echo $((n+1)) > n; exit 85", 0, "resumes properly"),
-    "saves when due": (counting("echo $n", save=WHEN_DUE, offer=":"), 0, "to be its state"),
+    "saves when due": (counting("echo $n", save=WHEN_DUE, leave=":"), 0, "to be its state"),
     "forgets a sum": (counting("s=$((s+n))", end="echo $s > sum"), 1, "These results differ: 'sum'."),
-    "leaves with 0 once saved": (
-        counting("echo $n; sleep 0.1", save=WHEN_DUE.replace("; fi", "; exit 0; fi"), offer=":", until=20),
+    "leaves with 0 when a save is due": (
+        counting("echo $n; sleep 0.1", save=WHEN_DUE.replace("85", "0"), leave=":", until=20),
         1,
-        "ends early once it has been saved",
+        "did not exit with 85 before it ended",
     ),
     "repeats itself": (counting("echo $n", start="n=0"), 1, "resumes wrongly"),
     "cannot restart": (counting("echo $n", start=f"mkdir out || exit 3; {LOAD}"), 1, "fails after a restore"),
-    "a filter that buffers": (f"({counting('echo $n')}) | sed s/a/b/", 1, "goes through sed"),
-    "a filter of whole lines": (f"({counting('echo $n')}) | tr a b", 0, "resumes properly"),
+    "a filter that buffers": (behind(counting("echo $n"), "sed s/a/b/"), 0, "resumes properly"),
     "a log that it appends to": (counting("echo $n | tee -a log"), 0, "resumes properly"),
-    "a log that tee empties": (f"({counting('echo $n')}) | tee log", 1, "resumes wrongly"),
+    "a log that tee empties": (behind(counting("echo $n"), "tee log"), 1, "emptied 'log'"),
     "a lock": (counting("echo $n", start=f"mkdir run.lock || exit 3; {LOAD}"), 1, "brings back 'run.lock'"),
-    "no safe point": ("echo done", 1, "offered no safe point before it ended"),
+    "never exits": ("echo done", 1, "did not exit with 85 before it ended"),
     "fails anyway": ("echo oops >&2; exit 2", 1, "left alone: it exits with code 2.\n  oops"),
     "random": (counting("cat /proc/sys/kernel/random/uuid"), 4, "not deterministic"),
     "quiet": (counting(":", end="echo $n > result"), 0, "0 lines of stdout and 2 results match"),
@@ -141,7 +145,7 @@ def test_a_wrappers_slip_is_found_though_the_job_is_too_long_to_have_results(che
 )
 def test_a_log_is_not_passed_by_a_check_that_missed_its_third_save(check, start, more, is_doubted):
     step = "echo $n; echo $n >>log; sleep 0.02"
-    script = counting(step, f"{start}; {LOAD}", until=10**9, offer=f"[ $n != 3 ] || {{ {OFFER}; }}")
+    script = counting(step, f"{start}; {LOAD}", until=10**9, leave=f"[ $n != 3 ] || {EXIT_IF_DUE}")
     exit_code, said = check(script, WITHIN, more=more)
     assert (exit_code, "whether it begins 'log' again" in said) == (4, start != ":"), said
     assert ("does not show that it resumes" in said) == is_doubted, said
@@ -155,7 +159,7 @@ def test_a_full_disk_here_is_not_blamed_on_the_job(tmp_path, tidepool, mount):
 
 
 @pytest.mark.skipif(not os.environ.get("TIDEPOOL_TEST_IMAGE"), reason="TIDEPOOL_TEST_IMAGE names no image")
-def test_a_vm_resumes_without_safe_points(check):
+def test_a_vm_resumes_unchanged(check):
     script = "for i in $(seq 60); do t=$((t+i)); echo $t; sleep 0.3; done; echo $t > total"
     code, said = check(
         script,
@@ -179,8 +183,9 @@ while n < 40:
 '"""
 OWN_SAVES = {
     "restart files": (-1, 'write(".")', "snapshot", 0),
-    "in the background": (1, "guest.save_in_background(write)", "files", 0),
-    "an unflushed file": (-1, "guest.save_in_background(write)", "files", 1),
+    "in the background": (-1, "guest.save_in_background(write)", "files", 0),
+    "then an exit": (1, "guest.save_in_background(write) and exit(85)", "exit", 0),
+    "an unflushed file": (-1, "guest.save_in_background(write) and os._exit(85)", "exit", 1),
 }
 
 
@@ -194,12 +199,12 @@ def test_jobs_that_were_written_for_0_4_are_tried(check, job):
 
 def test_an_exit_with_85_that_a_pipeline_hides_is_named(check):
     save = 'if [ -e "$TIDEPOOL_DUE" ]; then echo $n > n; exit 85; fi'
-    exit_code, said = check(f"({counting('echo $n; sleep 0.05', save=save, offer=':')}) | tee -a log")
+    exit_code, said = check(f"({counting('echo $n; sleep 0.05', save=save, leave=':')}) | tee -a log")
     assert (exit_code, "pipefail" in said) == (1, True), said
 
 
 def test_a_later_stage_that_could_not_resume_from_its_files_does_from_a_snapshot(check):
-    later = "m=0; while [ $m -lt 40 ]; do echo $((m=m+1)); sleep 0.05; " + OFFER + "; done"
+    later = "m=0; while [ $m -lt 40 ]; do echo $((m=m+1)); sleep 0.05; done"
     exit_code, said = check(counting("echo $n; sleep 0.02", end=later), kind="snapshot")
     assert (exit_code, "52 lines of stdout" in said) == (0, True), said
 

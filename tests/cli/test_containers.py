@@ -27,7 +27,7 @@ def test_a_container_is_named_by_key_flag_or_argument(run, submit, client, layou
         name = images.push(layout, f"{registry}/tool")
         jobs = [
             submit("in/job.toml"),
-            submit("--container", name, "--checkpoint=files", "--", "sh", "-c", "echo $A"),
+            submit("--container", name, "--checkpoint=exit", "--", "sh", "-c", "echo $A"),
         ]
     jobs += [client.submit(JobSpec(WHERE, container=layout))]
     jobs += client.submit_many([JobSpec(WHERE, container=str(tmp_path / "root"))])

@@ -6,11 +6,10 @@ from functools import partial
 
 import pytest
 
+from tests.exits import exit_after
 from tidepool.client import Client, Code, JobSpec, TidepoolError
 from tidepool.client.transport import Transport
 from tidepool.client.vault import upload_inputs
-
-SAFE_POINT = "printf x >&$TIDEPOOL_FD; read _ <&$TIDEPOOL_FD"
 
 
 @pytest.fixture
@@ -72,10 +71,10 @@ def test_a_link_among_one_jobs_results_does_not_lead_the_fetch_of_an_array_elsew
 
 def test_live_output_is_marked_and_kept_apart_from_what_is_committed(run, pool):
     script = (
-        f"echo saved; until [ -e $TIDEPOOL_DUE ]; do sleep .05; done; {SAFE_POINT}; echo risky; sleep 999"
+        exit_after("echo saved; until [ -e $TIDEPOOL_DUE ]; do sleep .05; done") + "; echo risky; sleep 999"
     )
     job = run(
-        "submit", "--checkpoint=files", "--checkpoint-every", "1s", "--", "sh", "-c", script
+        "submit", "--checkpoint=exit", "--checkpoint-every", "1s", "--", "sh", "-c", script
     ).stdout.strip()
     with Client(pool.client_file) as client:
         assert next(client.logs(job, follow=True)) == b"saved\n"

@@ -43,7 +43,7 @@ def test_a_job_that_an_executor_has_cancelled_is_not_to_be_released(cause):
 
 @pytest.mark.parametrize("array", [None, 2])
 def test_a_later_request_does_not_hide_that_a_save_failed(client, array):
-    job = client.submit(JobSpec(("sleep", "600"), checkpoint="files", array=array))
+    job = client.submit(JobSpec(("sleep", "600"), checkpoint="exit", array=array))
     next(view for view in client.watch(job, timeout=120) if view.state == "running")
     finish = client.begin_save(job)
     client.hold(job, now=True), client.save(job)

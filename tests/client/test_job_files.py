@@ -154,7 +154,7 @@ def test_a_missing_input_is_named(tmp_path):
         ('command = ["sh", "-c", "run | tee log"]', None),
         ('command = ["sh", "-c", "run | tee -a log; exit 85"]', None),
         ('command = ["sh", "-c", "run | tee log; exit 85"]', "tee -a"),
-        ('command = ["sh", "-c", "run | tee log"]\ncheckpoint = "files"', "tee -a"),
+        ('command = ["sh", "-c", "run | tee log"]\ncheckpoint = "exit"', "tee -a"),
         ('command = ["./plain.sh"]', "chmod +x"),
         ('command = ["good.sh"]', "write ./good.sh"),
         ('command = ["./absent.sh"]', "not among the inputs"),

@@ -15,7 +15,6 @@ from tidepool import process_tree
 
 async def be_a_node(folder):
     async with running("python3", "-c", OPENING + OFFERING.format(threads=3)) as (sandbox, _):
-        sandbox.set_wanted(True)
         await sandbox.next_event()
         assert await sandbox.freeze()
         (folder / "ready").touch()

@@ -6,6 +6,7 @@ import threading
 import pytest
 from msgspec.structs import replace
 
+from tests.exits import exit_after
 from tests.host.test_host_agent import QUEUED, SPEC, pool, saved_on  # noqa: F401
 from tidepool.checkpoint import transfer
 from tidepool.checkpoint.capture.tracker import Capture, Tracker
@@ -25,7 +26,6 @@ from tidepool.model.spec import JobSpec
 # ruff: noqa: F811
 pytestmark = pytest.mark.timeout(90)
 MIB = 2**20
-OFFER = "cat $TIDEPOOL_SAFE_POINT >/dev/null"
 
 
 def fail(*_, **__):
@@ -33,7 +33,9 @@ def fail(*_, **__):
 
 
 @pytest.mark.parametrize(
-    "then", ["true", f"head -c 6000000 /dev/zero; {OFFER}; sleep 600"], ids=["ends", "prints"]
+    "then",
+    ["true", "[ -e again ] && sleep 600; : >again; head -c 6000000 /dev/zero; exit 85"],
+    ids=["ends", "prints"],
 )
 async def test_later_output_waits_for_the_upload_of_a_capture(pool, monkeypatch, then):
     overtaken = threading.Event()
@@ -56,7 +58,7 @@ async def test_later_output_waits_for_the_upload_of_a_capture(pool, monkeypatch,
     monkeypatch.setattr(VaultClient, "upload_results", upload_results)
     host = await pool.start("a", await pool.controller())
     spec = JobSpec(
-        ("sh", "-c", f"sleep 0.5; echo a; {OFFER}; echo b; {then}"), checkpoint="files", disk=20 * MIB
+        ("sh", "-c", f"{exit_after('sleep 0.5; echo a')}; echo b; {then}"), checkpoint="exit", disk=20 * MIB
     )
     await host.run(replace(QUEUED, needs=spec.needs), spec)
     held = await host.says(Holding, lambda held: held.in_memory or held.instance.ending)

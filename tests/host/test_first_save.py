@@ -1,19 +1,19 @@
-"""Which safe point a job's first checkpoint is taken at."""
+"""Which exit with 85 a job's first checkpoint is taken at."""
 
 import time
 
 from tidepool.client import Client, JobSpec
 
-COUNTS_ITS_SAFE_POINTS = """
-    seq 2000 | head -n $FILES | xargs -r touch
-    for number in $(seq 600); do echo $number; printf x >&$TIDEPOOL_FD; read _ <&$TIDEPOOL_FD; sleep 0.1; done
+COUNTS_ITS_EXITS = """
+    [ -e exits ] || seq 2000 | head -n $FILES | xargs -r touch
+    echo >>exits; wc -l <exits; sleep 0.1; exit 85
 """
 
 
-def test_a_job_is_saved_at_its_first_safe_point_however_much_there_is_to_copy(pool):
+def test_a_job_is_saved_at_its_first_exit_however_much_there_is_to_copy(pool):
     with Client(pool.client_file) as client:
         specs = (
-            JobSpec(("sh", "-c", COUNTS_ITS_SAFE_POINTS), checkpoint="files", env={"FILES": files})
+            JobSpec(("sh", "-c", COUNTS_ITS_EXITS), checkpoint="exit", env={"FILES": files})
             for files in ("0", "2000")
         )
         covered = []

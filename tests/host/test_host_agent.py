@@ -11,6 +11,7 @@ import pytest
 from aiohttp import web
 from msgspec.structs import replace
 
+from tests.exits import exit_after
 from tidepool.checkpoint.capture.tracker import Capture
 from tidepool.config.node_file import HostSettings, NodeFile
 from tidepool.drivers.exit.runtime import ProcessRuntime
@@ -71,10 +72,10 @@ SPEC = JobSpec(
     (
         "sh",
         "-c",
-        "if [ -e state ]; then cat state; else echo kept > state; "
-        "printf x >&$TIDEPOOL_FD; read _ <&$TIDEPOOL_FD; fi; sleep 600",
+        f"if [ $TIDEPOOL_CHECKPOINT = 0 ]; then {exit_after('echo kept >state')}; else cat state; fi"
+        "; sleep 600",
     ),
-    checkpoint="files",
+    checkpoint="exit",
 )
 QUEUED = JobRecord("7", "ada", 1, JobState.QUEUED, SPEC.needs, campus="north")
 
@@ -247,9 +248,7 @@ async def test_a_job_that_ends_while_its_capture_is_sealed_is_both_captured_and_
     host = await pool.start("a", await pool.controller())
     await host.run(
         QUEUED,
-        JobSpec(
-            ("sh", "-c", "echo a; printf x >&$TIDEPOOL_FD; read _ <&$TIDEPOOL_FD; echo b"), checkpoint="files"
-        ),
+        JobSpec(("sh", "-c", f"{exit_after('echo a')}; echo b"), checkpoint="exit"),
     )
     ended = await host.reaches(Phase.ENDED)
     assert (ended.ending.outcome.cause, ended.ending.output.stdout.length) == (Cause.EXITED, 4)
@@ -267,7 +266,7 @@ async def test_a_capture_that_is_refused_memory_costs_only_that_save(pool, monke
         patch.setattr(Capture, step, refuse)
         await host.run(
             QUEUED,
-            JobSpec(("sh", "-c", "while sleep 0.1; do cat $TIDEPOOL_SAFE_POINT; done"), checkpoint="files"),
+            JobSpec(("sh", "-c", "sleep 0.1; exit 85"), checkpoint="exit"),
         )
         await host.says(Holding, lambda held: "no memory" in held.instance.trouble)
     await host.says(Holding, lambda held: held.instance.proposal)
@@ -421,7 +420,7 @@ async def test_an_agent_listens_before_it_has_deleted_what_an_earlier_run_left(p
 async def test_a_trial_is_finishing_only_if_it_has_its_results(pool, command, phase):
     host = await pool.start("a", await pool.controller())
     host.channel.send(
-        Prepare("7", QUEUED, JobSpec(("sh", "-c", command), checkpoint="files", results=("out",)))
+        Prepare("7", QUEUED, JobSpec(("sh", "-c", command), checkpoint="exit", results=("out",)))
     )
     trial = Placement("a", (await host.reaches(Phase.READY)).ticket, 1)
     host.channel.send(

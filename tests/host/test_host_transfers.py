@@ -8,6 +8,7 @@ from contextlib import contextmanager
 import pytest
 from msgspec.structs import replace
 
+from tests.exits import EXIT_IF_DUE, exit_after
 from tests.host.test_host_agent import QUEUED, pool  # noqa: F401
 from tidepool.checkpoint.capture import outlook
 from tidepool.checkpoint.capture.blocks import Readers
@@ -27,9 +28,9 @@ SPEC = JobSpec(
         "sh",
         "-c",
         f"[ -e state ] || head -c {SIZE} /dev/urandom > state; "
-        "while :; do printf x >&$TIDEPOOL_FD; read _ <&$TIDEPOOL_FD; sleep 0.05; done",
+        f"{exit_after()}; while :; do {EXIT_IF_DUE}; sleep 0.05; done",
     ),
-    checkpoint="files",
+    checkpoint="exit",
 )
 
 

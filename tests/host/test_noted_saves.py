@@ -4,6 +4,7 @@ import asyncio
 
 from msgspec.structs import replace
 
+from tests.exits import EXIT_IF_DUE
 from tests.host.test_host_agent import QUEUED, pool  # noqa: F401
 from tidepool.checkpoint.store import CopyStore
 from tidepool.host.servers.memory import Known, recall
@@ -24,8 +25,8 @@ async def test_the_next_save_is_noted_before_the_last_ones_copy_goes(pool, monke
     monkeypatch.setattr(CopyStore, "drop", note_and_drop)
     site = await pool.controller()
     runner, holder = await pool.start("a", site), await pool.start("b", site)
-    script = "while sleep 0.1; do date +%N >state; cat $TIDEPOOL_SAFE_POINT >/dev/null; done"
-    record = await runner.run(QUEUED, JobSpec(("sh", "-c", script), checkpoint="files", checkpoint_every=0.2))
+    script = f"while sleep 0.1; do date +%N >state; {EXIT_IF_DUE}; done"
+    record = await runner.run(QUEUED, JobSpec(("sh", "-c", script), checkpoint="exit", checkpoint_every=0.2))
     for number in (1, 2):
         runner.channel.send(Due("7", 1, number, 0.0, 0.2))
         held = await runner.says(

@@ -55,7 +55,7 @@ def test_what_a_job_does_not_use_serves_saving_only_while_it_runs_and_is_offered
 
 def test_copies_get_the_disk_that_a_directory_in_memory_leaves_but_its_owner_never_lends_more():
     host = Script(
-        disk=2 * GIB, spec=JobSpec(("true",), checkpoint="files"), needs=Resources(GIB // 2, GIB * 3 // 2)
+        disk=2 * GIB, spec=JobSpec(("true",), checkpoint="exit"), needs=Resources(GIB // 2, GIB * 3 // 2)
     )
     host.core._shared_memory = 100 * GIB
     host.run()

@@ -14,7 +14,7 @@ from tidepool.model.spec import GIB, Bundle, JobSpec, Origin, Resources
 def test_no_command_is_started(code):
     core = HostCore("a", "run", Offer(1, Resources(4 * GIB, 50 * GIB, 1), "x86_64"), 0.0)
     spec = JobSpec(
-        ("work",), checkpoint="files", resume=Origin(Bundle("c" * 64, 10), 3, is_end=True, own_code=code)
+        ("work",), checkpoint="exit", resume=Origin(Bundle("c" * 64, 10), 3, is_end=True, own_code=code)
     )
     record = JobRecord("7", "ada", 1, JobState.QUEUED, spec.needs, campus="north")
     done = core.handle(Prepare("7", record, spec), 0.0)

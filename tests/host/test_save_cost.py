@@ -14,7 +14,6 @@ from tidepool.drivers.sandbox.looks import LookFolder
 from tidepool.host.instance.cost import CostMeter
 from tidepool.model.spec import JobSpec
 
-OFFER = "printf x >&$TIDEPOOL_FD; read _ <&$TIDEPOOL_FD"
 UNTIL_DUE = "until [ -e $TIDEPOOL_DUE ]; do sleep 0.02; done"
 
 
@@ -24,7 +23,7 @@ async def ask(tmp_path):
     sandboxes = []
 
     async def ask(script, **options):
-        spec = JobSpec(("sh", "-c", script), checkpoint="files", **options)
+        spec = JobSpec(("sh", "-c", script), checkpoint="exit", **options)
         (work := tmp_path / "work").mkdir()
         paths = (work, tmp_path / "scratch", tmp_path / "stdout", tmp_path / "stderr")
         launch = Launch("1", 0, 1, 0, spec, spec.needs, *paths)
@@ -50,7 +49,7 @@ async def ask(tmp_path):
 
 
 async def test_a_jobs_own_saving_counts_and_its_work_before_it_notices_does_not(ask):
-    cost, waited = await ask(f"touch ready; sleep 2; {UNTIL_DUE}; sleep 0.5; {OFFER}")
+    cost, waited = await ask(f"touch ready; sleep 2; {UNTIL_DUE}; sleep 0.5; exit 85")
     assert 0.5 <= cost.own < waited - 1
     assert (cost.pause, cost.restart) == (0.25, 0)
 
@@ -70,7 +69,7 @@ def test_a_wait_for_a_core_counts_only_as_far_as_the_agent_worked(tmp_path):
     os.sched_setaffinity(0, [min(cores)])
     jobs = [subprocess.Popen(["sh", "-c", "while :; do :; done"]) for _ in range(2)]
     try:
-        meter, pids = CostMeter(LookFolder(), JobSpec(("true",), checkpoint="files")), [jobs[0].pid]
+        meter, pids = CostMeter(LookFolder(), JobSpec(("true",), checkpoint="exit")), [jobs[0].pid]
         began = time.process_time()
         time.sleep(0.5)  # the two only keep each other waiting
         idle = meter.shared_cpu(pids)

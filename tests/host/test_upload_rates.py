@@ -6,6 +6,7 @@ from contextlib import suppress
 import pytest
 from msgspec.structs import replace
 
+from tests.exits import exit_after
 from tests.host.test_host_agent import QUEUED, SPEC, pool  # noqa: F401
 from tidepool.host.instance import uploads
 from tidepool.host.instance.worker import Worker
@@ -19,7 +20,7 @@ pytestmark = pytest.mark.timeout(60)
 @pytest.mark.parametrize(
     "script",
     [
-        "head -c 100000 /dev/urandom; cat $TIDEPOOL_SAFE_POINT > /dev/null; sleep 600",
+        f"{exit_after('head -c 100000 /dev/urandom')}; sleep 600",
         "head -c 100000 /dev/urandom",
         "head -c 100000 /dev/urandom > result",
     ],
@@ -75,7 +76,7 @@ async def is_sent_without_a_grant(pool, monkeypatch, script, **needs):  # noqa: 
     monkeypatch.setattr(VaultLine, "request", request)
     monkeypatch.setattr(uploads, "UNGRANTED_RATE", 1)
     host = await pool.start("a", await pool.controller())
-    script += "; cat $TIDEPOOL_SAFE_POINT > /dev/null; sleep 600"
+    script = f"{exit_after(script)}; sleep 600"
     record = replace(QUEUED, needs=replace(QUEUED.needs, **needs))
     await host.run(record, replace(SPEC, command=("sh", "-c", script), **needs))
     with suppress(TimeoutError):
@@ -89,7 +90,7 @@ async def test_output_is_paced_by_what_it_packs_into(pool, monkeypatch):  # noqa
 
 @pytest.mark.parametrize("files", [0, 14])
 async def test_a_job_whose_output_nears_its_disk_waits_for_the_upload(pool, monkeypatch, files):  # noqa: F811
-    """Whose rate holds all the same. The job has no safe point left to wait at."""
+    """Whose rate holds all the same. The job has no exit left to wait at."""
     sent, refused, may_print = asyncio.Event(), asyncio.Event(), Worker._may_print
     loop = asyncio.get_running_loop()
 
@@ -106,8 +107,8 @@ async def test_a_job_whose_output_nears_its_disk_waits_for_the_upload(pool, monk
     monkeypatch.setattr(Worker, "_may_print", watched)
     monkeypatch.setattr(uploads, "UNGRANTED_RATE", 1)
     script = f"head -c {files}M /dev/zero > table; until [ -e $TIDEPOOL_DUE ]; do sleep 0.05; done; "
-    script += "head -c 100000 /dev/urandom; cat $TIDEPOOL_SAFE_POINT > /dev/null; "
-    script += "while :; do head -c 300K /dev/urandom; sleep 0.05; done"
+    script = exit_after(f"{script}head -c 100000 /dev/urandom")
+    script += "; while :; do head -c 300K /dev/urandom; sleep 0.05; done"
     host = await pool.start("a", await pool.controller())
     record = replace(QUEUED, needs=replace(QUEUED.needs, disk=20 << 20))
     await host.run(record, replace(SPEC, command=("sh", "-c", script), disk=20 << 20))
@@ -138,10 +139,8 @@ async def test_a_save_is_brought_forward_by_as_much_output_as_the_controller_say
         await asyncio.sleep(600)
 
     monkeypatch.setattr(VaultLine, "request", request)
-    script = (
-        "until [ -e $TIDEPOOL_DUE ]; do head -c 20000 /dev/urandom; sleep 0.2; done; "
-        "cat $TIDEPOOL_SAFE_POINT > /dev/null; sleep 600"
-    )
+    script = exit_after("until [ -e $TIDEPOOL_DUE ]; do head -c 20000 /dev/urandom; sleep 0.2; done")
+    script += "; sleep 600"
     host = await pool.start("a", await pool.controller())
     await host.run(QUEUED, replace(SPEC, command=("sh", "-c", script)))
     host.channel.send(Due("7", 1, 1, 3600.0, 3600.0, most_output=100_000))

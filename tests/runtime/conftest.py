@@ -1,4 +1,5 @@
 import os
+import re
 
 import pytest
 
@@ -23,23 +24,28 @@ class Job:
         return event
 
     async def reach_safe_point(self):
-        self.sandbox.set_wanted(True)
         assert isinstance(await self.sandbox.next_event(), SafePoint), self.launch.stderr.read_text()
 
 
 @pytest.fixture
 async def start(tmp_path):
-    """Starts a shell script or a command, under a folder that only this user may enter."""
+    """Starts a shell script or a command, under a folder that only this user may enter.
+
+    One that uses TIDEPOOL_FD stands in for a VM's monitor, whose offers are safe points.
+    """
     os.chmod(tmp_path, 0o700)
     jobs = []
 
-    async def start(command, work=None, checkpoint=0, may_print=lambda: True, **options):
+    async def start(command, work=None, checkpoint=0, may_print=lambda: True, is_monitor=True, **options):
         options.setdefault("checkpoint", "exit")
         spec = JobSpec(("sh", "-c", command) if isinstance(command, str) else tuple(command), **options)
         folder = tmp_path / f"job{len(jobs)}"
         (folder / "work").mkdir(parents=True)
         paths = (work or folder / "work", folder / "scratch", folder / "stdout", folder / "stderr")
-        launch = Launch("j1.4", 4, 7, checkpoint, spec, spec.needs, *paths, may_print=may_print)
+        offers = is_monitor and bool(re.search(r"TIDEPOOL_FD|write\(7,", str(command)))
+        launch = Launch(
+            "j1.4", 4, 7, checkpoint, spec, spec.needs, *paths, may_print=may_print, makes_offers=offers
+        )
         jobs.append(Job(launch, await ProcessRuntime().start(launch)))
         return jobs[-1]
 

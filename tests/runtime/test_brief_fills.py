@@ -36,11 +36,20 @@ async def test_a_write_that_a_brief_fill_of_the_disk_refused_is_noticed(
     (work := disk / "work").mkdir()
     for name in ("go", "tried"):
         os.mkfifo(work / name)
-    script = "cat $TIDEPOOL_SAFE_POINT; exec 3>result; cat go; seq 9999 >&3; cat tried"
-    spec = JobSpec(("sh", "-c", script), disk=2**20, checkpoint="files")
-    launch = Launch("7", 0, 1, 0, spec, spec.needs, work, *(tmp_path / name for name in ("s", "out", "err")))
+    script = "printf x >&$TIDEPOOL_FD; read _ <&$TIDEPOOL_FD; exec 3>result; cat go; seq 9999 >&3; cat tried"
+    spec = JobSpec(("sh", "-c", script), disk=2**20, checkpoint="exit")
+    launch = Launch(
+        "7",
+        0,
+        1,
+        0,
+        spec,
+        spec.needs,
+        work,
+        *(tmp_path / name for name in ("s", "out", "err")),
+        makes_offers=True,
+    )
     sandbox = HostDisk(disk).guard(await ProcessRuntime().start(launch), launch)
-    sandbox.set_wanted(True)
     await sandbox.next_event()
     await sandbox.resume()
     await asyncio.sleep(0.3)

@@ -43,12 +43,13 @@ async def at_safe_point(folder, word):
         ("sh", "-c", WAIT, f"{word}-argument"),
         env={"KEY": f"{word}-key"},
         name=f"{word}-name",
-        checkpoint="files",
+        checkpoint="exit",
     )
     paths = (folder / name for name in ("work", "scratch", "stdout", "stderr"))
-    launch = Launch("1", 0, 1, 0, spec, spec.needs, *paths, data={f"{word}-data": folder / "table"})
+    launch = Launch(
+        "1", 0, 1, 0, spec, spec.needs, *paths, data={f"{word}-data": folder / "table"}, makes_offers=True
+    )
     sandbox = await ProcessRuntime().start(launch)
-    sandbox.set_wanted(True)
     assert isinstance(event := await sandbox.next_event(), SafePoint), event
     return sandbox
 

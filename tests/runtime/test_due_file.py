@@ -11,10 +11,10 @@ from tidepool.model.job import Cause, Outcome
 
 SUCCESS = Outcome(Cause.EXITED, 0)
 UNTIL_DUE = "until [ -e $TIDEPOOL_DUE ]; do sleep 0.01; done"
-OFFER = "cat $TIDEPOOL_SAFE_POINT"
+OFFER = "printf x >&$TIDEPOOL_FD; read _ <&$TIDEPOOL_FD"
 
 
-@pytest.mark.parametrize(("answer", "code"), [(":", 3), (OFFER, 0), (OFFER, 3)])
+@pytest.mark.parametrize(("answer", "code"), [(":", 0), (":", 3), (OFFER, 0), (OFFER, 3)])
 async def test_any_exit_but_85_is_final(start, answer, code):
     job = await start(f"{UNTIL_DUE}; {answer}; exit {code}")
     job.sandbox.set_due(True)

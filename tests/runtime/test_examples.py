@@ -1,4 +1,4 @@
-"""Each example of files is killed at a safe point, and resumed from a copy of its directory."""
+"""Each example that saves itself is killed after an exit with 85, and resumed from a copy."""
 
 import shutil
 import tomllib
@@ -19,6 +19,7 @@ async def start_example(start, folder, name, sizes):
 
 
 async def interrupt_and_resume(start, job, folder):
+    job.sandbox.set_due(True)
     await job.reach_safe_point()
     positions = await job.sandbox.freeze()
     shutil.copytree(job.work, folder)

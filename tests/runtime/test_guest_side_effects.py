@@ -14,24 +14,6 @@ ON_DEBIAN = pytest.mark.skipif(not os.path.islink(CUSTOMS), reason="needs Debian
 VENV = "python3 -m venv --without-pip /tmp/env; PYTHONPATH=src /tmp/env/bin/python"
 
 
-async def run(start, source):
-    job = await start(["python3", "-c", source])
-    assert await job.finish() == SUCCESS, job.launch.stderr.read_text()
-    return job
-
-
-async def test_a_safe_point_keeps_no_variable_alive(start):
-    source = """import multiprocessing.queues, weakref
-from tidepool import guest
-def main():
-    held = set(); alive = weakref.ref(held)
-    guest.safe_point()
-    del held
-    print(alive())
-main()"""
-    assert (await run(start, source)).stdout == "None\n"
-
-
 @ON_DEBIAN
 @pytest.mark.parametrize("python", ["python3 -I", VENV])
 async def test_the_guest_module_is_found_by_a_python_that_is_not_told_of_it(start, python):

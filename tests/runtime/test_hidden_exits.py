@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 
 from tests.runtime.starved_listener import end_beside_a_starved_listener
-from tidepool.drivers.interface import Declined, SafePoint
+from tidepool.drivers.interface import SafePoint
 from tidepool.model.job import Cause, Outcome
 
 SUCCESS = Outcome(Cause.EXITED, 0)
@@ -83,13 +83,6 @@ async def test_an_fallocate_that_a_signal_calls_off_is_not_taken_for_an_exit(sta
 
 async def test_its_own_failure_keeps_its_code(start):
     assert await (await start(f"{STEP} || exit 3")).finish() == Outcome(Cause.EXITED, 3)
-
-
-async def test_what_builds_on_half_done_work_is_not_saved(start):
-    job = await start(f'{STEP}; cat "$TIDEPOOL_SAFE_POINT"')
-    await job.reach_safe_point()
-    with pytest.raises(Declined, match="exited with 85"):
-        await job.sandbox.freeze()
 
 
 @pytest.mark.skipif(not shutil.which("cc"), reason="needs a C compiler")

@@ -122,13 +122,13 @@ from tidepool.model.spec import JobSpec
 
 async def main():
     orphan = "dd if=/dev/zero of=out bs=1M count=8 status=none & echo $! >pid"
-    script = f"({orphan}); while [ -e /proc/$(cat pid) ]; do sleep 0.1; done; cat $TIDEPOOL_SAFE_POINT"
-    spec = JobSpec(("sh", "-c", script), checkpoint="files")
+    script = f"({orphan}); while [ -e /proc/$(cat pid) ]; do sleep 0.1; done"
+    script += "; printf x >&$TIDEPOOL_FD; read _ <&$TIDEPOOL_FD"
+    spec = JobSpec(("sh", "-c", script), checkpoint="exit")
     paths = [pathlib.Path(name).absolute() for name in "wsoe"]
     paths[0].mkdir()
     before = writes._written_by_tree()
-    sandbox = await ProcessRuntime().start(Launch("7", 0, 1, 0, spec, spec.needs, *paths))
-    sandbox.set_wanted(True)
+    sandbox = await ProcessRuntime().start(Launch("7", 0, 1, 0, spec, spec.needs, *paths, makes_offers=True))
     await sandbox.next_event()
     print(writes._written_by_tree() - before)
     await sandbox.kill()

@@ -20,7 +20,7 @@ if not os.fork():
     os.execvp("dd", "dd if=/dev/zero of=out bs=1M count=8".split())
 with contextlib.suppress(ChildProcessError):
     os.wait()
-open(os.environ["TIDEPOOL_SAFE_POINT"]).read()
+os.write(offers := int(os.environ["TIDEPOOL_FD"]), b"x"), os.read(offers, 1)
 """
 
 
@@ -46,7 +46,9 @@ async def test_the_writes_of_a_child_count_if_its_parent_ignores_sigchld(start, 
 async def test_a_jobs_arguments_are_hidden_on_a_host_that_is_no_service(start):
     if "hidepid" in Path("/proc/mounts").read_text():
         pytest.skip("this machine hides users' processes from each other")
-    job = await start(["sh", "-c", "cat $TIDEPOOL_SAFE_POINT; :", word := secrets.token_hex(8)])
+    job = await start(
+        ["sh", "-c", "printf x >&$TIDEPOOL_FD; read _ <&$TIDEPOOL_FD; :", word := secrets.token_hex(8)]
+    )
     await job.reach_safe_point()
     stranger = {"user": 12345} if os.geteuid() == 0 else {}
     files = [f"/proc/{pid}/cmdline" for pid in process_tree.tree(job.sandbox._init())]
@@ -67,7 +69,7 @@ async def test_a_job_meets_no_other_lock_on_a_file_of_the_host(start):
 async def test_each_job_has_its_own_allowance_of_pipes_and_watches(start):
     """The kernel counts them by user. To use them up would harm the tests beside this."""
     users = set()
-    for job in [await start("cat $TIDEPOOL_SAFE_POINT") for _ in range(2)]:
+    for job in [await start("printf x >&$TIDEPOOL_FD; read _ <&$TIDEPOOL_FD") for _ in range(2)]:
         await job.reach_safe_point()
         users.add(process_tree.read_fields(f"/proc/{job.sandbox._init()}/status")["Uid"])
     assert len(users) == 2

@@ -9,7 +9,7 @@ from tidepool.drivers.sandbox.guards import host_disk, space
 from tidepool.model.job import Cause, Outcome
 
 MIB = 1 << 20
-WAIT = 'cat "$TIDEPOOL_SAFE_POINT"'
+WAIT = "printf x >&$TIDEPOOL_FD; read _ <&$TIDEPOOL_FD"
 
 
 async def test_an_fallocate_above_the_limit_holds_the_job_and_takes_nothing(start):

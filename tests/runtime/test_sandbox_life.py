@@ -154,8 +154,8 @@ async def test_and_if_it_comes_during_a_capture(start, monkeypatch):
 
 async def test_a_job_gets_its_own_signals_and_can_be_frozen(start):
     source = (
-        "import os, signal, threading, time, tidepool.guest as g\n"
-        "signal.signal(signal.SIGTERM, lambda *_: (os.write(1, b't'), g.safe_point()))\n"
+        "import os, signal, threading, time; fd = int(os.environ['TIDEPOOL_FD'])\n"
+        "signal.signal(signal.SIGTERM, lambda *_: (os.write(1, b't'), os.write(fd, b'x'), os.read(fd, 1)))\n"
         # `kill` handles its own signal before it returns only if no other thread may take it.
         "signal.pthread_sigmask(signal.SIG_BLOCK, {signal.SIGTERM})\n"
         "threading.Thread(target=lambda: [time.sleep(0.001) for _ in iter(int, 1)], daemon=True).start()\n"
@@ -196,11 +196,6 @@ async def test_a_broken_sandbox_is_the_hosts_fault(start, monkeypatch):
     outcome = await (await start("true")).finish()
     assert outcome.cause is Cause.HOST_FAULT
     assert "no-such-python" in outcome.detail
-
-
-async def test_unwanted_safe_points_are_answered_without_the_caller(start):
-    job = await start(python("import tidepool.guest as g\nfor _ in range(1000): g.safe_point()"))
-    assert await job.sandbox.next_event() == SUCCESS
 
 
 async def test_a_freeze_accounts_for_all_output_and_stills_daemons(start):
@@ -245,7 +240,7 @@ async def test_a_job_that_keeps_spawning_can_be_frozen(start):
 
 async def test_exit_85_empties_the_sandbox_and_starts_again_in_place(start):
     job = await start(
-        "echo run; [ -e again ] && exit; touch again; setsid sleep 600 & " + OFFER + "; exit 85"
+        "echo run; [ -e again ] && exit; touch again; sleep 600 & " + OFFER + "; exit 85", leftovers="kill"
     )
     await job.reach_safe_point()
     before = living(processes(job))
@@ -254,7 +249,7 @@ async def test_exit_85_empties_the_sandbox_and_starts_again_in_place(start):
     assert before and have_ended(before)
     assert await job.sandbox.freeze() == OutputPositions(4, 0)
     assert await job.sandbox.stayed_frozen()
-    assert (outcome := await job.finish()).is_success and outcome.detail.startswith("killed sleep")
+    assert (await job.finish()).is_success
     assert job.stdout == "run\nrun\n"
 
 
@@ -369,11 +364,10 @@ from tidepool.drivers.exit.runtime import ProcessRuntime
 from tidepool.model.spec import JobSpec
 
 async def main():
-    spec = JobSpec(("sh", "-c", "setsid sleep 600 & printf x >&$TIDEPOOL_FD; sleep 600"), checkpoint="files")
+    spec = JobSpec(("sh", "-c", "setsid sleep 600 & printf x >&$TIDEPOOL_FD; sleep 600"), checkpoint="exit")
     paths = [pathlib.Path(sys.argv[1], name) for name in ("work", "scratch", "out", "err")]
     paths[0].mkdir()
-    sandbox = await ProcessRuntime().start(Launch("j", 0, 1, 0, spec, spec.needs, *paths))
-    sandbox.set_wanted(True)
+    sandbox = await ProcessRuntime().start(Launch("j", 0, 1, 0, spec, spec.needs, *paths, makes_offers=True))
     print(await sandbox.next_event(), flush=True)
     await asyncio.sleep(600)
 

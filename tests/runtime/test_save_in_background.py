@@ -1,8 +1,7 @@
-"""For a job of files, `guest.save_in_background` writes into /work and offers a safe point."""
+"""When a save is due, `guest.save_in_background` writes into /work."""
 
 import os
 
-from tidepool.drivers.interface import SafePoint
 from tidepool.model.job import Cause, Outcome
 
 PROGRAM = """
@@ -20,17 +19,13 @@ for saves in range(2):
 """
 
 
-async def test_each_checkpoint_has_the_state_and_the_output_of_its_call(start):
+async def test_what_is_written_joins_the_jobs_files(start):
     job = await start(["sh", "-c", 'mkdir run; echo >run/log; python3 -c "$0"', PROGRAM.format("")])
     job.sandbox.set_due(True)
-    for saves, output in enumerate(("0\n", "0\nTrue\n1\n")):
-        assert await job.sandbox.next_event() == SafePoint()
-        assert (await job.sandbox.freeze()).stdout == len(output)
-        assert (job.stdout, (job.work / "run/model").read_text()) == (output, str(saves))
-        assert sorted(path.name for path in job.work.rglob("*")) == ["latest", "log", "model", "run"]
-        assert os.readlink(job.work / "latest") == "/work/run/model"
-        await job.sandbox.resume()
-    assert await job.finish() == Outcome(Cause.EXITED, 0)
+    assert await job.sandbox.next_event() == Outcome(Cause.EXITED, 0)
+    assert (job.stdout.split(), (job.work / "run/model").read_text()) == (["0", "True", "1", "True"], "1")
+    assert sorted(path.name for path in job.work.rglob("*")) == ["latest", "log", "model", "run"]
+    assert os.readlink(job.work / "latest") == "/work/run/model"
 
 
 async def test_a_write_that_fails_leaves_nothing_and_the_job_goes_on_unsaved(start):

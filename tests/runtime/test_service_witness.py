@@ -31,7 +31,7 @@ async def run_job():
     from tidepool.drivers.exit.runtime import ProcessRuntime
     from tidepool.model.spec import JobSpec
     (work := Path("work").absolute()).mkdir()
-    spec = JobSpec(("bash", "-c", script), checkpoint="files")
+    spec = JobSpec(("bash", "-c", script), checkpoint="exit")
     paths = (work.parent / name for name in ("scratch", "out", "err"))
     sandbox = await ProcessRuntime().start(Launch("7", 0, 1, 0, spec, spec.needs, work, *paths))
     ending = asyncio.create_task(sandbox.next_event())

@@ -62,7 +62,6 @@ async def test_what_a_job_does_after_such_a_signal_is_not_saved(start):
     job = await start(python("signal(15, lambda *_: offer()); open('ready', 'w'); time.sleep(99)"))
     while not (job.work / "ready").exists():
         await asyncio.sleep(0.01)
-    job.sandbox.set_wanted(True)
     to_the_youngest(15)(pids(job))
     if not isinstance(await job.sandbox.next_event(), Outcome):
         assert await job.sandbox.freeze() is None
@@ -71,7 +70,6 @@ async def test_what_a_job_does_after_such_a_signal_is_not_saved(start):
 
 async def test_a_signal_for_one_job_is_nothing_to_another(start):
     other, job = await start(python("offer()")), await start(python(TAKERS["a new handler"]))
-    job.sandbox.set_wanted(True)  # before its only offer
     await other.reach_safe_point()
     await end_by(job, to_the_youngest(15))
     assert await other.finish() == SUCCESS

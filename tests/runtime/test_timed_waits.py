@@ -44,7 +44,7 @@ def submitting():
     return libc.syscall(426, ring, 1, 1, 1, None, None)
 def call(): print(eval(sys.argv[1]), os.strerror(ctypes.get_errno()), flush=True)
 threading.Thread(target=call, daemon=True).start()
-for _ in range(3): time.sleep(0.1); guest.safe_point()
+for _ in range(3): time.sleep(0.1); os.write(fd := int(os.environ["TIDEPOOL_FD"]), b"x"); os.read(fd, 1)
 time.sleep(0.1)
 os._exit(0)
 """
@@ -68,28 +68,12 @@ CALLS = {
 async def test_a_call_goes_on_waiting_after_its_thread_was_held(start, monkeypatch, call):
     look_too_early(monkeypatch)
     job = await start(["python3", "-c", PROGRAM, call])
-    job.sandbox.set_wanted(True)
     frozen = 0
     while isinstance(event := await job.sandbox.next_event(), SafePoint):
         with suppress(Declined):
             frozen += bool(await job.sandbox.freeze())
         await job.sandbox.resume()
     assert (event.is_success, frozen > 0, job.stdout, job.launch.stderr.read_text()) == (True, True, "", "")
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="7301: the kernel writes over its buffer's size"
-)
-async def test_so_does_a_half_done_recvmsg_with_room_for_descriptors(start, monkeypatch):
-    call = "theirs.send(b'x'), ours.recvmsg(2, 64, socket.MSG_WAITALL)"
-    look_too_early(monkeypatch)
-    sender = "socket.send_fds(theirs, [b'y'], [0]); time.sleep(1); os._exit(0)"
-    job = await start(["python3", "-c", PROGRAM.replace("os._exit(0)", sender), call])
-    job.sandbox.set_wanted(True)
-    while isinstance(event := await job.sandbox.next_event(), SafePoint):
-        await job.sandbox.freeze()
-        await job.sandbox.resume()
-    assert event.is_success
 
 
 # Each call asks for two completions, and is ended by the one of its timeout.

@@ -80,7 +80,6 @@ def look_too_early(monkeypatch):
 
 async def freeze_at_each_offer(job):
     """How it ended, and how many captures would have counted."""
-    job.sandbox.set_wanted(True)
     saved = 0
     while isinstance(event := await job.sandbox.next_event(), SafePoint):
         try:

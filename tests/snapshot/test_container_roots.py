@@ -26,7 +26,7 @@ def root(tmp_path):
     return root
 
 
-@pytest.fixture(params=["snapshot", "files"])
+@pytest.fixture(params=["snapshot", "exit"])
 def run(request, root, tmp_path):
     async def run(script, launch=None, **options):
         spec = JobSpec(("sh", "-c", script), checkpoint=request.param, container=BUNDLE, **options)

@@ -6,6 +6,7 @@ import struct
 import pytest
 
 from tidepool.drivers.interface import Declined
+from tidepool.drivers.snapshot import plan
 
 
 def access_list(user):
@@ -66,22 +67,22 @@ async def test_a_list_that_the_hosts_folder_hands_down_is_left_behind(moved, tmp
 async def test_they_outlast_a_loss_after_an_exit_with_85(start):
     program = """if not os.listdir():
     os.mkdir("a"), os.setxattr("a", "user.tag", b"1"), exit(85)
-print(os.listxattr("a")), os.removexattr("a", "user.tag"), move(), print(os.listxattr("a"))"""
+move(), print(os.listxattr("a")), os.removexattr("a", "user.tag"), move(), print(os.listxattr("a"))"""
     job = await start(python=program)
-    assert (await job.sandbox.next_event()).exited
-    saved = await job.save()
-    await job.restore(saved)
-    assert await job.at_move()
-    await job.restore(await job.save())
-    job.go_on()
+    while await job.at_move():
+        await job.restore(await job.save())
+        job.go_on()
     assert (await job.finish()).stdout == "['user.tag']\n[]\n"
 
 
-async def test_an_exit_with_85_that_leaves_too_many_is_not_saved_and_the_job_goes_on(start):
-    program = """if not os.listxattr("."): os.setxattr(".", "user.a", bytes(3900)), exit(85)
-print(len(os.getxattr(".", "user.a")))"""
-    job = await start(python=program)
-    assert (await job.sandbox.next_event()).exited
-    with pytest.raises(Declined, match="'/work' has over 3,500 bytes"):
-        await job.save()
-    assert (await job.finish()).stdout == "3900\n"
+async def test_so_do_those_that_0_5_saved_at_an_exit_with_85(start):
+    job = await start(python='move(), print(os.getxattr(".", "user.tag"))')
+    await job.at_move()
+    saved = await job.save()
+    plan.clear_image(saved.directory)
+    (saved.directory / "image/extended-attributes").write_text('{"/work": {"user.tag": "31"}}')
+    (saved.directory / "work/waiting").unlink()
+    await job.restore(saved)
+    await job.at_move()
+    job.go_on()
+    assert (await job.finish()).stdout == "b'1'\n"

@@ -25,3 +25,33 @@ async def test_a_loop_over_separate_cases_may_pass_the_code_on_at_its_end(start,
 async def test_but_not_if_a_later_case_may_build_on_an_earlier_one(start, body):
     outcome = (await (await start(loop(body))).finish()).outcome
     assert (outcome.exit_code, "pipefail" in outcome.detail) == (1, True)
+
+
+WALK = """
+if not os.path.exists("cases"):
+    os.mkdir("cases")
+    for n in range(60): open(f"cases/{n * 37 % 60}", "w").close()
+first = int(open("index").read()) if os.path.exists("index") else 0
+print(*os.listdir("cases")[first : first + 10], flush=True)
+if first % 20: move()
+open("index", "w").write(str(first + 10))
+exit(85 if first < 50 else 0)
+"""
+
+
+async def test_a_folder_keeps_its_order_through_exits_and_lost_hosts(start, tmp_path, memory_path):
+    """A tmpfs lists the newest file first, and a disk by a hash."""
+    folders = (place / f"{n}" for n in range(100) for place in (memory_path, tmp_path, tmp_path / "job0"))
+    (tmp_path / "job0").mkdir()
+    job = await start(python=WALK, folders=folders)
+    while await job.at_move():
+        await job.restore(await job.save())
+        job.go_on()
+    result = await job.finish()
+    assert (result.outcome, sorted(map(int, result.stdout.split()))) == (SUCCESS, list(range(60)))
+
+
+async def test_a_job_that_exits_all_the_time_is_saved_and_restored_exactly(exact):
+    script = "echo >>n; wc -l <n; ulimit -n; nice; trap -p; ls /dev/fd | xargs; sleep 0.02"
+    result = await exact(f"{script}; [ $(wc -l <n) = 60 ] || exit 85", may_decline=True, gap=0.05)
+    assert result.files["n"] == b"\n" * 60

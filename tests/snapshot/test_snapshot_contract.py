@@ -14,7 +14,7 @@ import pytest
 
 from tests.runtime.test_leftovers import KILLED, WORKERS
 from tidepool import process_tree
-from tidepool.drivers.interface import Declined, SafePoint
+from tidepool.drivers.interface import Declined
 from tidepool.drivers.sandbox import leftovers
 from tidepool.drivers.sandbox.guards import host_memory, signal_watch
 from tidepool.drivers.snapshot import sandbox
@@ -72,17 +72,14 @@ async def test_a_wait_ends_in_time_on_a_host_with_another_uptime(start):
     assert (await job.finish()).stdout == "True\n"
 
 
-async def test_exit_85_saves_the_folders_and_a_restore_runs_the_command_again(start):
+async def test_exit_85_runs_the_command_again_in_the_same_sandbox(start):
     job = await start(f"echo x >>/tmp/n; wc -l </tmp/n; [ $(wc -l </tmp/n) = 3 ] || {{ {MOVE}; exit 85; }}")
     for is_moved in (True, False):
         await job.at_move()
-        await job.save()
-        job.go_on()
-        assert await job.sandbox.next_event() == SafePoint(exited=True)
         saved = await job.save()
-        assert os.listdir(saved.directory / "image") == []
         if is_moved:
             await job.restore(saved)
+        job.go_on()
     result = await job.finish()
     assert (result.outcome, result.stdout) == (SUCCESS, "1\n2\n3\n")
 

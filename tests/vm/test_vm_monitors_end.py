@@ -11,11 +11,11 @@ from tidepool.model.job import Cause, Outcome
 from tidepool.model.spec import Flavour, JobSpec
 
 MONITOR = f"""
-import time
+import os, time
 from tidepool import guest
 while not guest.due():
     time.sleep(0.01)
-guest.safe_point()
+os.write(offers := int(os.environ["TIDEPOOL_FD"]), b"x"), os.read(offers, 1)
 open("ending", "w").write({json.dumps(["exited", 0, ""])!r})
 """
 
@@ -30,7 +30,6 @@ async def test_a_guest_that_ends_just_after_its_first_save_is_believed(tmp_path)
     )
     sandbox = VmSandbox(await ProcessRuntime().start(scripted), paths[0])
     try:
-        sandbox.set_wanted(True)
         sandbox.set_due(True)
         assert isinstance(await sandbox.next_event(), SafePoint)
         await sandbox.freeze()

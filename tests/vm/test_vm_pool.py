@@ -9,6 +9,7 @@ from pathlib import Path
 
 import pytest
 
+from tests.exits import EXIT_IF_DUE, exit_after
 from tidepool.client import Client, JobSpec, JobState
 from tidepool.config.fleet_file import CampusEntry, Fleet, LabEntry
 from tidepool.model.flavours import Vms
@@ -96,13 +97,13 @@ def test_a_jobs_software_is_read_only_follows_it_and_stays_out_of_checkpoints(po
     (tools / "bin/greet").chmod(0o700)
     (tools / "large").write_bytes(random.Random(1).randbytes(8 << 20))
     (tmp_path / "name").write_text("ada")
-    script = """
-        greet; wc -c </software/large; ! touch /software/new 2>/dev/null || exit 1
-        while [ $TIDEPOOL_CHECKPOINT = 0 ]; do printf x >&$TIDEPOOL_FD; read _ <&$TIDEPOOL_FD; sleep 0.1; done
+    script = f"""
+        {exit_after("greet; wc -c </software/large; ! touch /software/new 2>/dev/null || exit 1")}
+        while [ $TIDEPOOL_CHECKPOINT = 0 ]; do {EXIT_IF_DUE}; sleep 0.1; done
     """
     (tmp_path / "job.toml").write_text(
         f'command = {json.dumps(["sh", "-c", script])}\ninputs = ["name"]\nsoftware = "tools"\n'
-        'checkpoint = "files"\n'
+        'checkpoint = "exit"\n'
     )
     job = tidepool("submit", tmp_path / "job.toml", config=pool.client_file).stdout.strip()
     with Client(pool.client_file) as client:
@@ -118,11 +119,9 @@ def test_a_jobs_software_is_read_only_follows_it_and_stays_out_of_checkpoints(po
 def test_software_comes_from_a_nearby_host_that_has_it(pool, tmp_path):
     (tmp_path / "tools").mkdir()
     (tmp_path / "tools/large").write_bytes(random.Random(1).randbytes(8 << 20))
-    script = (
-        "wc -c </software/large; while :; do printf x >&$TIDEPOOL_FD; read _ <&$TIDEPOOL_FD; sleep 0.1; done"
-    )
+    script = f"{exit_after('wc -c </software/large')}; while :; do {EXIT_IF_DUE}; sleep 0.1; done"
     with Client(pool.client_file) as client:
-        first = client.submit(JobSpec(("sh", "-c", script), checkpoint="files"), software=tmp_path / "tools")
+        first = client.submit(JobSpec(("sh", "-c", script), checkpoint="exit"), software=tmp_path / "tools")
         sharer = saved_with_output(client, first).host
         blobs = [path for path in pool.path.glob("nodes/*/data/vault/users/*/inputs/**/*") if path.is_file()]
         for blob in blobs:
@@ -133,12 +132,12 @@ def test_software_comes_from_a_nearby_host_that_has_it(pool, tmp_path):
 def test_holders_fetch_the_software_ahead_so_a_restore_needs_neither_runner_nor_vault(pool, tmp_path):
     (tmp_path / "tools").mkdir()
     (tmp_path / "tools/large").write_bytes(random.Random(1).randbytes(2 << 20))
-    script = """
-        wc -c </software/large
-        while [ $TIDEPOOL_CHECKPOINT = 0 ]; do printf x >&$TIDEPOOL_FD; read _ <&$TIDEPOOL_FD; sleep 0.1; done
+    script = f"""
+        {exit_after("wc -c </software/large")}
+        while [ $TIDEPOOL_CHECKPOINT = 0 ]; do {EXIT_IF_DUE}; sleep 0.1; done
     """
     with Client(pool.client_file) as client:
-        job = client.submit(JobSpec(("sh", "-c", script), checkpoint="files"), software=tmp_path / "tools")
+        job = client.submit(JobSpec(("sh", "-c", script), checkpoint="exit"), software=tmp_path / "tools")
         runner = saved_with_output(client, job).host
         while len(list(pool.path.glob("nodes/*/data/work/inputs/*/files/large"))) < 3:
             time.sleep(0.05)

@@ -13,9 +13,8 @@ from tidepool.model.fleet import HostState
 
 MARKUP = "<img src=x onerror=alert(1)><b>bold</b>"
 COUNTER = """
-echo "$MARKUP from $TIDEPOOL_CHECKPOINT"; echo trouble >&2
-printf x >&"$TIDEPOOL_FD"; read -r _ <&"$TIDEPOOL_FD"
-while [ "$TIDEPOOL_EPOCH" = 1 ]; do printf x >&"$TIDEPOOL_FD"; read -r _ <&"$TIDEPOOL_FD"; sleep 0.1; done
+[ -e /tmp/began ] || { echo "$MARKUP from $TIDEPOOL_CHECKPOINT"; echo trouble >&2; : >/tmp/began; exit 85; }
+while [ "$TIDEPOOL_EPOCH" = 1 ]; do [ ! -e "$TIDEPOOL_DUE" ] || exit 85; sleep 0.1; done
 """
 
 expect.set_options(timeout=60_000)
@@ -95,7 +94,7 @@ def test_a_user_sees_only_their_jobs_for_as_long_as_their_token_lasts():
 def test_a_real_job_shows_its_restore_and_its_output_as_text(pool):
     with Client(pool.client_file) as client, opened() as page:
         job = client.submit(
-            JobSpec(("sh", "-c", COUNTER), checkpoint="files", env={"MARKUP": MARKUP}, checkpoint_every=1.0)
+            JobSpec(("sh", "-c", COUNTER), checkpoint="exit", env={"MARKUP": MARKUP}, checkpoint_every=1.0)
         )
         answer = page.goto(f"https://{client.config.brokers[0]}/#/jobs/{job}")
         assert "default-src 'none'" in answer.headers["content-security-policy"]

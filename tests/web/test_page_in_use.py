@@ -17,7 +17,7 @@ TICKER = """
 read -r step <step || step=0
 while :; do
     step=$((step + 1)); echo "step $step"; echo $step >step
-    cat "$TIDEPOOL_SAFE_POINT"; sleep 0.2
+    [ ! -e "$TIDEPOOL_DUE" ] || exit 85; sleep 0.2
 done
 """
 
@@ -122,7 +122,7 @@ def test_the_page_follows_a_job_through_the_death_of_any_broker(start_pool):
         expect(page.get_by_role("alert")).to_be_hidden()
 
     with Client(pool.client_file) as client, opened() as page:
-        job = client.submit(JobSpec(("sh", "-c", TICKER), checkpoint="files", checkpoint_every=1.0))
+        job = client.submit(JobSpec(("sh", "-c", TICKER), checkpoint="exit", checkpoint_every=1.0))
         brokers = [node for node in pool.ps() if node.role == "broker"]
         own, _, leader = sorted(brokers, key=lambda node: node.leader)
         sign_in(page, f"https://{own.address}/#/jobs/{job}", client.config.token)
@@ -159,7 +159,7 @@ def test_output_stays_shown_if_the_broker_goes_in_the_middle_of_a_refresh(start_
             route.continue_()
 
     with Client(pool.client_file) as client, opened() as page:
-        job = client.submit(JobSpec(("sh", "-c", TICKER), checkpoint="files", checkpoint_every=1.0))
+        job = client.submit(JobSpec(("sh", "-c", TICKER), checkpoint="exit", checkpoint_every=1.0))
         sign_in(page, f"https://{client.config.brokers[0]}/#/jobs/{job}", client.config.token)
         expect(output := page.get_by_role("region", name="stdout")).to_contain_text("step 1")
         page.route("**/v1/**", die_at_the_tail)

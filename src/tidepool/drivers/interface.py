@@ -74,6 +74,7 @@ class Launch:
     mounted_excess: int = 0  # what their small files take beyond the room for them; it counts as the job's
     control_files: dict[str, bytes] = field(default_factory=dict)  # for a runtime that builds on another
     devices: tuple[Path, ...] = ()  # likewise
+    makes_offers: bool = False  # a VM's monitor does. What a job writes to TIDEPOOL_FD is answered at once.
     disk_used: Gauge = field(default_factory=Gauge)  # as last measured against its limit
     use: Use = field(default_factory=Use)
     looks: LookFolder = field(default_factory=LookFolder)
@@ -82,6 +83,7 @@ class Launch:
     may_print: Callable[[], bool] = lambda: True  # asked on any thread. If not, its pipes fill and it waits.
     on_last_work: Callable[[], object] = int  # the command has ended, or what it left has worked since
     on_waiting: Callable[[Awaited], object] = bool  # for what outlives the command, at each change
+    on_restart: Callable[[], object] = int  # after exit 85, under snapshots
     carried: VirtualFile | None = (
         None  # what the snapshot in `directory` has beside it, until the first event
     )
@@ -117,7 +119,7 @@ class Declined(Exception):
 class SafePoint:
     """The job waits at a safe point until `resume` is called."""
 
-    exited: bool = False  # by exit 85, so the sandbox is empty
+    exited: bool = False  # by exit 85, so the sandbox is empty. Never under snapshots.
 
 
 class Sandbox(Protocol):
@@ -133,18 +135,12 @@ class Sandbox(Protocol):
     def set_due(self, due: bool) -> None:
         """Asks the job for a safe point, or stops asking. Clear it before `resume`."""
 
-    def set_wanted(self, wanted: bool) -> None:
-        """Whether to report safe points that are not due; at first, no. The rest are answered at once.
-
-        Exit 85 is always reported.
-        """
-
     async def freeze(self) -> OutputPositions | None:
         """At a safe point, stills the directory. The positions cover all output before the safe point.
 
         None means that there is nothing to capture, as the job has ended or would not stop: just `resume`.
         So too after `Declined`, which it raises if a checkpoint here might be wrong.
-        A sandbox that takes snapshots gives a `Frozen`, after exit 85 too.
+        A sandbox that takes snapshots gives a `Frozen`.
         """
 
     async def stayed_frozen(self) -> bool:

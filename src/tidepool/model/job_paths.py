@@ -6,7 +6,7 @@ DATA = "/data"
 TMP, VAR_TMP, SHARED_MEMORY = SCRATCH = "/tmp", "/var/tmp", "/dev/shm"
 SCRATCH_FOLDERS = {"tmp": TMP, "var-tmp": VAR_TMP, "shm": SHARED_MEMORY}  # by their names on the host
 SOFTWARE = ("/usr", "/bin", "/sbin", "/lib", "/lib32", "/lib64", "/etc/alternatives", "/etc/ld.so.cache")
-OFFER_PATH, OFFER_SOCKET = "safe-point", "offers"  # in the control folder, where `tidepool.guest` looks too
-PASSING_FLAG, EMPTY_FILE = "passing", "empty"  # likewise. The first exists while no offer is wanted.
+# Programs written for 0.5 offer safe points by these, and are answered at once.
+OFFER_PATH = "safe-point"  # an empty file in the control folder
 OFFER_DESCRIPTOR = 7  # scripts use it least: 3 to 5 are their first choices, and 8 and 9 hold their locks
 BACKGROUND_PATH = "background"  # an empty file in the control folder, which jobs written for 0.4.0 read

@@ -1,4 +1,4 @@
-"""How a job whose checkpoints are files offers a safe point."""
+"""Runs a job that is saved only when it exits with 85, and a virtual machine's monitor."""
 
 from tidepool.model.spec import FEATURES, SNAPSHOTS
 

@@ -1,7 +1,6 @@
-"""One instance of a job whose checkpoints are files, taken at its exits with 85 or by a VM's monitor."""
+"""One instance of a job whose directory is saved: at its exits with 85, or when a VM's monitor offers."""
 
 import asyncio
-import os
 from contextlib import suppress
 
 from tidepool.drivers.exit.offers import Offers
@@ -14,11 +13,6 @@ from tidepool.drivers.sandbox.run import Run
 from tidepool.model.job import Cause, Outcome
 
 DRAINS = 5  # each may wake a thread that was writing output
-_LEFT_WHEN_DUE = Outcome(
-    Cause.EXITED,
-    1,
-    "it saw TIDEPOOL_DUE and then ended. Leave early only with 85",
-)
 _RESTLESS = (
     "One of its threads keeps writing or waking, and cannot safely be stopped on arm64. "
     "Let it rest at safe points."
@@ -26,18 +20,17 @@ _RESTLESS = (
 _CUT = Outcome(Cause.LOST, detail="a checkpoint cut short a system call, which the host could not finish")
 
 
-class FilesRun(Run):
+class ExitRun(Run):
     async def _before_start(self, init: int) -> None:
         self._launch.looks.open(f"/proc/{init}/root{bubblewrap.LOOKS}")
         await asyncio.to_thread(machine.choose_first_pid, init)
 
 
-class ProcessSandbox(Life[FilesRun]):
+class ProcessSandbox(Life[ExitRun]):
     """Implements `Sandbox`."""
 
     def __init__(self, bwrap: str, launch: Launch) -> None:
         super().__init__(bwrap, launch, launch.directory)
-        self._is_monitor = "monitor.py" in launch.control_files
         self._offers: Offers | None = None
         self._due = False
         self._freezer: Freezer | None = None
@@ -48,9 +41,6 @@ class ProcessSandbox(Life[FilesRun]):
             if due:
                 self._launch.looks.clear()
             self._show_due()
-
-    def set_wanted(self, wanted: bool) -> None:
-        pass
 
     async def freeze(self) -> OutputPositions | None:
         self._given = self._safe_point
@@ -83,7 +73,6 @@ class ProcessSandbox(Life[FilesRun]):
         if point and point.exited:
             self._go_on.set()
         elif point and self._offers and self._init():
-            self._logs.hide()
             self._offers.answer()
         self._thaw()
 
@@ -116,27 +105,24 @@ class ProcessSandbox(Life[FilesRun]):
     async def _run_once(self) -> Outcome:
         channels = self._open_channels()
         self._launch.looks.close()  # those of the last start
-        nothing = os.open(os.devnull, os.O_RDWR)  # as TIDEPOOL_FD
         try:
-            if self._is_monitor:
-                self._offers = Offers(self._launch.scratch / "control", lambda: self._announce(SafePoint()))
+            job_ends = list(channels.job_ends)
+            if self._launch.makes_offers:
+                self._offers = Offers(lambda: self._announce(SafePoint()))
+                job_ends.append(self._offers.job_end)
             self._show_due()
-            job_ends = [*channels.job_ends, nothing]
             with await asyncio.to_thread(bubblewrap.Command, self._bwrap, self._launch, job_ends) as command:
                 if self._verdict:
                     return self._verdict
-                self._run = FilesRun(command, self._launch, self._cgroup)
+                self._run = ExitRun(command, self._launch, self._cgroup)
                 outcome = await self._watch(self._run)
         finally:
-            os.close(nothing)
             if self._offers:
                 self._offers.close()
             self._run = self._channels = self._offers = None
             await asyncio.to_thread(channels.close)
         await self._check_after_run(channels)
-        has_seen_it = self._due and not self._is_monitor and self._launch.looks.stamp()
-        is_success = outcome.judged_by(self._launch.spec.success_codes).is_success
-        return _LEFT_WHEN_DUE if has_seen_it and is_success else outcome
+        return outcome
 
     def _show_due(self) -> None:
         path = bubblewrap.due_path(self._launch)

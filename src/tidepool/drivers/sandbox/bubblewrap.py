@@ -19,7 +19,6 @@ from tidepool.model.job_paths import (
     OFFER_DESCRIPTOR,
     OFFER_PATH,
     OWN_SOFTWARE,
-    PASSING_FLAG,
     SCRATCH,
     SCRATCH_FOLDERS,
     SOFTWARE,
@@ -123,10 +122,7 @@ def prepare(launch: Launch) -> None:
         (launch.scratch / name).mkdir()
         lay_links(launch.spec.software_links, launch.scratch / name, at)
     (control / "lib").symlink_to(f"{OWN_FILES}/lib")
-    empty = (
-        (OFFER_PATH, PASSING_FLAG) if "monitor.py" not in launch.control_files else ()
-    )  # so that offers pass
-    for name, content in (dict.fromkeys((*empty, BACKGROUND_PATH), b"") | launch.control_files).items():
+    for name, content in (dict.fromkeys((OFFER_PATH, BACKGROUND_PATH), b"") | launch.control_files).items():
         (control / name).parent.mkdir(parents=True, exist_ok=True)
         (control / name).write_bytes(content)
     give_to_jobs(launch.scratch)
@@ -151,7 +147,7 @@ class Command(ExitStack):
         self._passed = self.enter_context(ExitStack())
         with ExitStack() as on_failure:
             on_failure.callback(self.close)
-            self.words = self._build(bwrap, launch, job_ends, plan or _plan_for_files(launch))
+            self.words = self._build(bwrap, launch, job_ends, plan or _plan_without_snapshots(launch))
             on_failure.pop_all()
 
     def has_started(self) -> None:
@@ -260,7 +256,7 @@ def confinement(launch: Launch) -> tuple[int, ...]:
     return MAX_PROCESSES, limits.memory, limits.disk, _oom_score(launch), NICE_RANGE * launch.gives_way
 
 
-def _plan_for_files(launch: Launch) -> Plan:
+def _plan_without_snapshots(launch: Launch) -> Plan:
     return Plan(
         machine.new_name(),
         ["--disable-userns", "--dev", "/dev", *looks.mount_options(CONTROL)],

@@ -37,6 +37,16 @@ class Logs(Tails):
             self._is_stored = True
         self.hide()
 
+    def adopt(self) -> None:
+        """Before a job under snapshots starts from a checkpoint of files, which has the list in /work."""
+        with (
+            suppress(FileNotFoundError, PermissionError),
+            open_under(self._work, NAME),
+            unnoticed(self._work),
+        ):
+            self._folder.mkdir(exist_ok=True)
+            (self._work / NAME).rename(self._folder / NAME)
+
     def _store(self, tails: dict[bytes, Tail]) -> None:
         if tails:
             self._folder.mkdir(exist_ok=True)

@@ -116,7 +116,7 @@ class Life(ABC, Generic[R]):
                     if outcome.judged_by(self._launch.spec.success_codes).is_success:
                         outcome = await asyncio.to_thread(self._logs.judge, outcome)
                     return naming_the_killed(outcome, self._killed_note, self._launch.spec.success_codes)
-                await asyncio.to_thread(self._logs.note, self._interrupted_logs, has_exited=True)
+                await asyncio.to_thread(self._logs.note, self._interrupted_logs)
                 await self._rest_between_runs()
                 self._logs.hide()
         except BadImage as error:

@@ -37,9 +37,9 @@ class Tails:
         self._work, self._patterns = work, patterns
         self._tails: dict[bytes, Tail] = {}  # from before the command's latest start
 
-    def note(self, paths: Iterable[str], has_exited: bool = False) -> None:
-        """While the job is still. The paths are as it sees them."""
-        tails = self._tails if has_exited else dict(self._tails)  # an offer's matter only to a restore
+    def note(self, paths: Iterable[str]) -> None:
+        """After an exit with 85. The paths are as it sees them."""
+        tails = self._tails
         for path in (each.removeprefix(f"{WORK}/") for each in paths):
             if self._is_result(path) and len(tails) < MOST_LOGS:
                 with suppress(OSError), open_under(self._work, path) as file:

@@ -72,11 +72,8 @@ class Run(ABC):
             with suppress(TimeoutError, ConnectionError):
                 is_ready = await asyncio.wait_for(self._next_report(), START_SECONDS) == "ready"
                 if is_ready and await self._release():
-                    report = await self._next_report()
-                    self._launch.on_last_work()
-                if report.startswith("lingering "):
-                    self._code = int(report.split()[1])
-                    report = await self._let_leftovers_finish()
+                    while await self._starts_again(report := await self._end_of_command()):
+                        report = ""
             if not report:  # bubblewrap is failing, and its own exit status will say how
                 with suppress(TimeoutError):
                     await asyncio.wait_for(_exit_of(self._process.pid), 1.0)
@@ -86,6 +83,18 @@ class Run(ABC):
             self._signals.close()  # while its sandbox's number is still its own
             complaint = await self._reap()
         return self._outcome(report, complaint)
+
+    async def _end_of_command(self) -> str:
+        report = await self._next_report()
+        self._launch.on_last_work()
+        if report.startswith("lingering "):
+            self._code = int(report.split()[1])
+            return await self._let_leftovers_finish()
+        return report
+
+    async def _starts_again(self, report: str) -> bool:
+        """Whether the command, having ended so, runs again in this sandbox."""
+        return False
 
     def disturbance(self) -> Outcome | None:
         """Why nothing that the job has done since can be believed, as the kernel has noted."""

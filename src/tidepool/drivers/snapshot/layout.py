@@ -16,4 +16,4 @@ HIDDEN = "/run/tidepool-host"
 HIDDEN_IMAGE, HIDDEN_ENGINE, HIDDEN_SCRATCH = (f"{HIDDEN}/{name}" for name in (IMAGE, "criu", "scratch"))
 SHARED_FILES = "shared-files"  # in the image: the mapped files that others on the host may lock too
 LOW_SHIM = "low-shim"  # in the image, if the job has the shim in its second place
-LEFT_ATTRIBUTES = "extended-attributes"  # all that the image has after an exit with 85
+LEFT_ATTRIBUTES = "extended-attributes"  # all that the image has, if 0.5 saved it at an exit with 85

@@ -1,4 +1,4 @@
-"""How a snapshot sandbox differs from one of files, in what bubblewrap builds."""
+"""How a snapshot sandbox differs from any other, in what bubblewrap builds."""
 
 import os
 import re

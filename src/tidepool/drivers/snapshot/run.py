@@ -8,11 +8,14 @@ from tidepool.drivers.interface import Launch
 from tidepool.drivers.sandbox import autogroups, bubblewrap
 from tidepool.drivers.sandbox.cgroups import JobCgroup
 from tidepool.drivers.sandbox.init.supervision import REQUEST
+from tidepool.drivers.sandbox.log_tails import Tails
 from tidepool.drivers.sandbox.run import Run
 from tidepool.drivers.snapshot.layout import REAPER_PID
 from tidepool.model.job import Cause, Outcome
+from tidepool.model.spec import CHECKPOINT_EXIT_CODE
 
 REHEARSED = Outcome(Cause.LOST, detail="it was only rehearsed")
+_LEFT_OFF = Outcome(Cause.EXITED, CHECKPOINT_EXIT_CODE)
 _ANSWERS = ("held", "still", "released", "declined", "failed")
 
 
@@ -20,11 +23,16 @@ class SnapshotRun(Run):
     SESSION = REAPER_PID
 
     def __init__(
-        self, command: bubblewrap.Command, launch: Launch, cgroup: JobCgroup | None, started: asyncio.Event
+        self,
+        command: bubblewrap.Command,
+        launch: Launch,
+        cgroup: JobCgroup | None,
+        started: asyncio.Event,
+        tails: Tails,
     ) -> None:
         """It sets `started` once the job runs, whether afresh or restored."""
         super().__init__(command, launch, cgroup)
-        self._started = started
+        self._started, self._tails = started, tails
         self._answer: asyncio.Future[tuple[str, str]] | None = None
         self._has_ended = self._is_signalled = self._is_dumping = False
 
@@ -52,6 +60,17 @@ class SnapshotRun(Run):
             self._reports.send(b"unparked")
         self._signal_init(REQUEST)
 
+    async def _starts_again(self, report: str) -> bool:
+        """Process 1 has killed all the rest, and waits for our word."""
+        if report != f"ended {CHECKPOINT_EXIT_CODE}" or self._outcome(report, "") != _LEFT_OFF:
+            return False
+        await asyncio.to_thread(self._tails.note, self.logs)
+        self.logs, self._code, self.is_lingering = set(), None, False
+        self._reports.send(b"again")
+        self._has_ended = False
+        self._launch.on_restart()
+        return True
+
     def _is_past_saving(self) -> bool:
         """A retry must not start from a command that has already failed."""
         return self._code is not None and not self._is_success(self._code)
@@ -65,6 +84,7 @@ class SnapshotRun(Run):
             # At the lowest priority, an owner's work stretched a pause of 0.05 s to 2. The job stays lowest.
             self._is_dumping = await autogroups.set_nice_in_turn(self._process.pid, 0)
         if self._has_ended:
+            self._is_dumping = False
             return "", ""
         self._answer = asyncio.get_running_loop().create_future()
         with suppress(ConnectionError):

@@ -7,13 +7,13 @@ from contextlib import AbstractAsyncContextManager, nullcontext
 from pathlib import Path
 
 from tidepool.drivers.interface import Launch, Sandbox
-from tidepool.drivers.snapshot import old_logs, proof
+from tidepool.drivers.snapshot import proof
 from tidepool.drivers.snapshot.platform import has_been_upgraded, this_platform
 from tidepool.drivers.snapshot.sandbox import SnapshotSandbox
 from tidepool.engine.source import NoEngine
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.spec import JobSpec
-from tidepool.tasks import in_thread, uninterrupted
+from tidepool.tasks import uninterrupted
 
 
 class SnapshotRuntime:
@@ -39,11 +39,10 @@ class SnapshotRuntime:
         """Any restore is over when this returns. Cancelling it ends the restore, and leaves nothing."""
         if has_been_upgraded():  # the job was sent here for the release that the host offered
             raise TidepoolError(Code.UNFIT_MACHINE, "The host's OS release has just changed.")
-        launch, copies = await in_thread(old_logs.adopt, launch)
         sandbox = SnapshotSandbox(shutil.which("bwrap") or "/usr/bin/bwrap", launch, this_platform())
         try:
             await sandbox.started()
         except BaseException:
             await uninterrupted(sandbox.kill())
             raise
-        return old_logs.MigratedSandbox(sandbox, copies) if copies else sandbox
+        return sandbox

@@ -1,7 +1,7 @@
 """One instance of a job whose checkpoints are snapshots. Any moment is a safe point."""
 
 import asyncio
-import json
+import os
 import signal
 from collections.abc import Callable
 from contextlib import suppress
@@ -13,22 +13,20 @@ from tidepool.checkpoint.errors import BadCopy
 from tidepool.checkpoint.virtual_files import Pieces
 from tidepool.drivers.interface import Declined, Frozen, Launch, SafePoint
 from tidepool.drivers.sandbox import bubblewrap, machine
-from tidepool.drivers.sandbox.folders import open_under
 from tidepool.drivers.sandbox.guards.watch import Watch
 from tidepool.drivers.sandbox.life import Life
 from tidepool.drivers.sandbox.software_links import lay_links
 from tidepool.drivers.snapshot import layout, orphaned_locks, plan
 from tidepool.drivers.snapshot.calls import Calls, wall_lead
 from tidepool.drivers.snapshot.host_files import LOCALES, HostFiles, criu_under
-from tidepool.drivers.snapshot.init import extended_attributes
-from tidepool.drivers.snapshot.init.part import Decline
 from tidepool.drivers.snapshot.memory import JobMemory
+from tidepool.drivers.snapshot.old_logs import OldLogs
 from tidepool.drivers.snapshot.progress import Progress
 from tidepool.drivers.snapshot.run import REHEARSED, SnapshotRun
 from tidepool.engine.source import NoEngine
 from tidepool.model.job import Cause, Outcome
 from tidepool.model.job_paths import SCRATCH_FOLDERS
-from tidepool.model.platforms import ANYWHERE, Platform
+from tidepool.model.platforms import Platform
 
 ANSWER_SECONDS = 300.0  # part of a dump runs in the job, at its idle priority
 HUNG_SECONDS = 270.0  # see engine/edits/hooks.h
@@ -53,7 +51,7 @@ class SnapshotSandbox(Life[SnapshotRun]):
         self._wall_lead = wall_lead()
         self._frozen: Frozen | None = None
         self._is_held = False
-        self._calls: Calls | None = None  # of the command's latest run
+        self._calls: Calls | None = None
         self._host_files = HostFiles(
             launch.scratch / "control" / "host", launch.spec.env, bool(launch.container)
         )
@@ -62,7 +60,7 @@ class SnapshotSandbox(Life[SnapshotRun]):
         self._restores = False
         self._rehearses = bool(launch.carried and launch.carried.is_hollow)
         self._progress: Progress | None = None
-        self._started = asyncio.Event()  # the command's latest run
+        self._started = asyncio.Event()
         self._life.add_done_callback(lambda _: self._started.set())
 
     async def started(self) -> None:
@@ -81,29 +79,17 @@ class SnapshotSandbox(Life[SnapshotRun]):
         self._due = due
         if due and not self._safe_point:
             self._announce(SafePoint())
-        elif not due and (point := self._safe_point) and not point.exited and point is not self._given:
+        elif not due and self._safe_point is not self._given:
             self._safe_point = None
-
-    def set_wanted(self, wanted: bool) -> None:
-        pass
 
     async def freeze(self) -> Frozen | None:
         await self._started.wait()
         self._given = self._safe_point
-        if self._safe_point and self._safe_point.exited:
-            output = self._whole_output()
-            try:
-                await asyncio.to_thread(self._check_left_attributes)
-            except (Decline, OSError, ValueError) as reason:
-                raise Declined(str(reason), output) from None
-            return Frozen(output.stdout, output.stderr, ANYWHERE) if output else None
         if self._safe_point and not self._is_held:
             self._frozen = await self._dump()
         return None if self._verdict else self._frozen
 
     async def stayed_frozen(self) -> bool:
-        if self._safe_point and self._safe_point.exited:
-            return self._given is self._safe_point
         is_still = self._is_held and (await self._ask("still"))[0] == "still"
         self._check_host()
         return is_still and self._host_files.unchanged() and not self._verdict
@@ -115,12 +101,7 @@ class SnapshotSandbox(Life[SnapshotRun]):
             await self._ask("resume")
             await self._with_calls(Calls.unpark)
         await asyncio.to_thread(self._memory.release)
-        if self._given is not self._safe_point:
-            return  # it went on to exit 85, which is a safe point of its own
-        point, self._safe_point = self._safe_point, None
-        if point and point.exited and not self._life.done():
-            self._started.clear()
-            self._go_on.set()
+        self._safe_point = None
         self.set_due(self._due)
 
     @property
@@ -170,10 +151,6 @@ class SnapshotSandbox(Life[SnapshotRun]):
             except (OSError, ValueError) as error:
                 return "failed", str(error)
         return kind, text
-
-    def _check_left_attributes(self) -> None:
-        with suppress(FileNotFoundError), open_under(self._image, layout.LEFT_ATTRIBUTES) as file:
-            extended_attributes.require_room(json.load(file))
 
     def _copy_essentials(self) -> dict[str, Pieces]:
         return plan.copy_image(self._launch.directory) | self._memory.essentials()
@@ -233,6 +210,10 @@ class SnapshotSandbox(Life[SnapshotRun]):
         self._end(self._run.disturbance() if self._run else None)
 
     def _set_up(self) -> None:
+        launch = self._launch
+        if (launch.checkpoint or launch.spec.resume) and os.listdir(launch.directory) == ["work"]:
+            OldLogs(launch.directory).copy(launch.limits.disk)  # it is a checkpoint of files
+            self._logs.adopt()
         try:
             made = plan.make_folders(self._launch.directory)
             self._host_name = plan.saved_host_name(self._launch.directory)
@@ -257,14 +238,23 @@ class SnapshotSandbox(Life[SnapshotRun]):
             except (BadCopy, OSError, ValueError) as error:
                 self._verdict = self._verdict or Outcome(Cause.CANNOT_RESTORE, detail=str(error))
 
+    async def _live(self) -> Outcome:
+        outcome = await super()._live()
+        if outcome.cause is not Cause.EXITED:
+            return outcome
+        try:
+            old_logs = OldLogs(self._launch.directory)
+            return await asyncio.to_thread(old_logs.judge, outcome, self._launch.spec.success_codes)
+        except OSError as error:
+            return Outcome(Cause.LOST, detail=f"the host could not keep its logs' earlier lines: {error}")
+
     async def _run_once(self) -> Outcome:
-        saved_name, self._host_name = self._host_name, ""
         channels = self._open_channels()
         try:
-            with await asyncio.to_thread(self._command, saved_name, channels.job_ends) as command:
+            with await asyncio.to_thread(self._command, self._host_name, channels.job_ends) as command:
                 if self._verdict:
                     return self._verdict
-                self._run = SnapshotRun(command, self._launch, self._cgroup, self._started)
+                self._run = SnapshotRun(command, self._launch, self._cgroup, self._started, self._logs)
                 outcome = self._memory.explained(await self._watch(self._run))
         except NoEngine as error:
             return Outcome(Cause.HOST_FAULT, detail=str(error))
@@ -272,7 +262,7 @@ class SnapshotSandbox(Life[SnapshotRun]):
             self._run = self._channels = None
             await asyncio.to_thread(channels.close)
         if outcome.cause is Cause.EXITED:
-            await asyncio.to_thread(plan.clear_image, self._launch.directory, layout.LEFT_ATTRIBUTES)
+            await asyncio.to_thread(plan.clear_image, self._launch.directory)
         if not self._rehearses:
             await self._check_after_run(channels)
         elif outcome != REHEARSED:

@@ -222,7 +222,7 @@ class Job:
         if leftovers.fails_job:
             return ["left_running", code, leftovers.note]
         if code == RESTART_CODE:
-            self._tails.note(list(self._logs), has_exited=True)
+            self._tails.note(list(self._logs))
             return ["exited", code]
         if objection := self._exits.objection() or self._tails.objection():
             return ["left_off", objection]

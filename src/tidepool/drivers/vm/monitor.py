@@ -332,7 +332,9 @@ def offer_safe_point(qemu: Qemu, streams: "list[Stream]") -> None:
     qemu.save_devices()
     for stream in streams:
         stream.pass_on()
-    guest.safe_point()
+    offers = int(os.environ["TIDEPOOL_FD"])
+    os.write(offers, b"x")
+    os.read(offers, 1)
     qemu.ask("cont")
     with PAUSES.open("a") as pauses:
         print(f"{time.monotonic() - began:.6f}", bytes_in("memory") + bytes_in("disk"), file=pauses)

@@ -73,9 +73,6 @@ class VmSandbox:
     def set_due(self, due: bool) -> None:
         self._monitor.set_due(due)
 
-    def set_wanted(self, wanted: bool) -> None:
-        self._monitor.set_wanted(wanted)
-
     async def freeze(self) -> OutputPositions | None:
         return await self._monitor.freeze()
 
@@ -130,6 +127,7 @@ def monitors_launch(launch: Launch, salvage: bool = False, command: list[str] | 
         limits=Resources(memory + QEMU_MEMORY_BYTES, 2 * limits.disk + memory, limits.cores),
         data={str(number): launch.data[name] for number, name in enumerate(names)},
         control_files=control,
+        makes_offers=True,
         devices=_devices(flavour),
         on_last_work=int,
         on_waiting=bool,

@@ -39,8 +39,6 @@ class SetDue(InstanceEffect, frozen=True):
 class Continue(InstanceEffect, frozen=True):
     """Answer the safe point, or start the command again after its exit 85."""
 
-    unwanted_seconds: float = 0.0  # for which further offers need not be reported, unless one falls due
-
 
 class UploadOutput(InstanceEffect, frozen=True):
     """As `Continue`, once the vault has the output so far. A later checkpoint or the end commits it."""

@@ -1,6 +1,5 @@
 """What happens on a host, as told to its core. An event about something that is gone is harmless."""
 
-from math import inf
 from typing import TypeAlias
 
 from msgspec import Struct
@@ -40,7 +39,7 @@ class Prepared(InstanceEvent, frozen=True):
 
 
 class SafePoint(InstanceEvent, frozen=True):
-    """The job wrote its byte or exited with 85. It waits for `Continue`, `UploadOutput` or `Capture`."""
+    """The job can be saved now. It waits for `Continue`, `UploadOutput` or `Capture`."""
 
     piles: int = 0  # how many times over its waiting output is enough for `OutputPiledUp`
     has_exited: bool = False
@@ -114,8 +113,6 @@ class Stopped(InstanceEvent, frozen=True):
 
     outcome: Outcome
     use: ResourceUse | None = None
-    since_answer: float = inf  # seconds, if its answer to TIDEPOOL_DUE was its last look and its last offer
-    was_first_look: bool = False  # which then saw the request
 
 
 class EndUploaded(InstanceEvent, frozen=True):

@@ -35,7 +35,7 @@ class CostMeter:
         self._is_asked = not spec.snapshots
         self._due_at: float | None = None
         self._quickest_answer = inf
-        self._offers_unasked = False
+        self._saves_unasked = False
         self._start = origin.restart if origin else 0.0
         self._so_far = origin.so_far if origin else 0.0
         self._cost = SaveCost()
@@ -43,7 +43,7 @@ class CostMeter:
         self._waits: dict[str, float] = {}
         self._waited = self._shared = 0.0  # since the last capture
         self._worked_before, self._lock = self._worked(), threading.RLock()
-        self.can_be_saved = spec.snapshots  # or it has looked for TIDEPOOL_DUE, or offered a safe point
+        self.can_be_saved = spec.snapshots  # or it has looked for TIDEPOOL_DUE, or reached a safe point
 
     def falls_due(self) -> None:
         """Call just before the job is told."""
@@ -51,21 +51,18 @@ class CostMeter:
         self._looks.forget()
         self._due_at = time.monotonic()
 
-    def has_seen_due(self) -> bool:
-        return self._is_asked and self._due_at is not None and self._looks.first() is not None
-
     def safe_point(self, exited: bool) -> None:
         """A job that saves unasked would do so whether or not the pool took the checkpoint."""
         self.can_be_saved = True
         self._cost, now = SaveCost(), time.monotonic()
         if self._due_at is None or not self._is_asked:
-            self._offers_unasked = True
+            self._saves_unasked = True
             return
         self._quickest_answer = min(self._quickest_answer, now - self._due_at)
         restart = self._start if exited else 0.0
         if (looked_at := self._looks.first()) is not None:
             self._cost = SaveCost(own=now - looked_at, restart=restart)
-        elif not (self._looks.are_stamped or self._offers_unasked):
+        elif not (self._looks.are_stamped or self._saves_unasked):
             self._cost = SaveCost(own=self._quickest_answer, restart=restart)  # it had the least work in it
         self._looks.forget()
 
@@ -105,7 +102,7 @@ class CostMeter:
         return time.process_time() + self._use.rehearsing_seconds
 
     def taken(self, pause: float) -> SaveCost:
-        self._due_at, self._offers_unasked = None, False
+        self._due_at, self._saves_unasked = None, False
         cost = replace(self._cost, pause=pause, earlier=self._so_far)
         self.add(cost.seconds)
         return cost

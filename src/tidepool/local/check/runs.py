@@ -56,7 +56,7 @@ class Saved(NamedTuple):
     sealed: Sealed
     positions: OutputPositions
     cost: SaveCost
-    offers: int  # of safe points, up to this one
+    exits: int  # with 85, up to this one
     heads: logs.Heads
     seconds: float  # of running, up to this one
     declined: str  # why the attempt before it was, if it was
@@ -81,7 +81,7 @@ class Run:
     outcome: Outcome | None = None  # None if it was still running when its time was up
     seconds: float = 0.0  # of its last instance
     all_seconds: float = 0.0  # without those of work that was lost
-    offers: int = 0  # of safe points, without those of work that was lost
+    exits: int = 0  # with 85, without those of work that was lost
     saves: list[Saved] = field(default_factory=list)
     restores: list[Restored] = field(default_factory=list)
     results: dict[bytes, object] = field(default_factory=dict)  # by path, what a file holds
@@ -149,7 +149,7 @@ class Runner:
         run.continued = logs.continued(run.saves[-1].heads, restored)
         if len(run.saves) == 3:
             run.begun_again = logs.begun_again(run.saves[1].heads, run.saves[2].heads, restored)
-            run.has_tried_logs = run.offers > run.saves[2].offers
+            run.has_tried_logs = run.exits > run.saves[2].exits
         return await self._finish()
 
     async def disturbed_throughout(
@@ -260,7 +260,6 @@ class Runner:
         self._meter = CostMeter(launch.looks, launch.spec)
         timing = asyncio.create_task(self._meter.time_start())
         try:
-            sandbox.set_wanted(True)  # so that every offer is counted
             yield sandbox
         finally:
             self._is_killed = True
@@ -274,7 +273,7 @@ class Runner:
             with suppress(TimeoutError):
                 event = await asyncio.wait_for(sandbox.next_event(), left)
                 if isinstance(event, SafePoint):
-                    self._run.offers += event is not self._point
+                    self._run.exits += event.exited and event is not self._point
                     self._point = event
                     self._meter.safe_point(event.exited)
                     return True
@@ -312,7 +311,7 @@ class Runner:
                     return
                 capture, _ = await in_thread(capture_of, tracker, base, Limits(HELD_BYTES), positions)
                 stack.callback(capture.close)
-                pause, offers = time.monotonic() - paused_at, run.offers
+                pause, exits = time.monotonic() - paused_at, run.exits
                 heads = await self._heads()
                 if not await sandbox.stayed_frozen():
                     return
@@ -323,12 +322,12 @@ class Runner:
             await in_thread(keep, store, JOB, snapshot)
             ran = run.all_seconds + paused_at - self._began
             cost = self._meter.taken(pause)
-            run.saves.append(Saved(sealed, positions, cost, offers, heads, ran, run.declined))
+            run.saves.append(Saved(sealed, positions, cost, exits, heads, ran, run.declined))
             run.declined = ""
 
     def _restore(self, store: CopyStore, directory: Path) -> None:
         run, saved = self._run, self._run.saves[-1]
-        run.offers, run.all_seconds = saved.offers, saved.seconds
+        run.exits, run.all_seconds = saved.exits, saved.seconds
         remove_tree(self._directory)
         self._directory = directory
         os.truncate(run.stdout, saved.positions.stdout)

@@ -166,7 +166,7 @@ async def _try(subject: Subject, folder: Path, seconds: float, say: Say) -> Verd
     found = verdict.with_later_stages(found, later, is_late=time.monotonic() >= until)
     if found.answer is not Answer.RESUMES or not later.outcome or subject.spec.snapshots:
         return found
-    # A job that saves itself may do so wrongly at a single safe point.
+    # A job that saves itself may do so wrongly at a single exit.
     everywhere = await once_more("everywhere", 0.0, sys.maxsize, min(until, time.monotonic() + longest))
     return everywhere if isinstance(everywhere, Verdict) else verdict.with_brief_stages(found, everywhere)
 
@@ -193,7 +193,7 @@ async def _judge(
     if failure := verdict.failure_of(resumed, "after a restore" if resumed.restores else "when it is saved"):
         return failure
     if not resumed.saves:
-        return verdict.no_snapshot(resumed) if subject.spec.snapshots else verdict.no_safe_point(resumed)
+        return verdict.no_exit(resumed) if subject.spec.saves_at_exit else verdict.no_snapshot(resumed)
     if failure := verdict.ended_early(plain, resumed):
         return failure
 

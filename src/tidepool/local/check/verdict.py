@@ -21,7 +21,7 @@ from tidepool.model.units import counted, format_duration
 CHANCE_LINES = 20  # so many lines of random output do not agree by chance
 STDERR_TAIL_BYTES = 600
 TIMED_SECONDS = 5.0  # the times of a shorter job say little
-COUNTED_OFFERS = 6  # with fewer, the one that a sound job repeats at each restore counts too much
+COUNTED_EXITS = 6  # with fewer, the one that a sound job repeats at each restore counts too much
 QUICKER = 0.7  # a run from halfway takes at most this share of a whole one
 NAMED_RESULTS = 5
 NOT_SHOWN = "Nothing differed, but that does not show that it resumes."
@@ -65,24 +65,17 @@ def no_snapshot(run: Run) -> Verdict:
     return Verdict(Answer.UNKNOWN, ["The job ended before it could be saved. Check a longer run of it."])
 
 
-def no_safe_point(run: Run) -> Verdict:
-    if run.declined:
-        risk = "So a lost host would make it start again from its inputs."
-        return Verdict(
-            Answer.BROKEN, ["Every safe point that the job offered was declined.", run.declined, risk]
-        )
+def no_exit(run: Run) -> Verdict:
     span = "before it ended" if run.outcome else f"in {format_duration(run.seconds)}"
-    advice = "Call tidepool.guest.safe_point(), read the file $TIDEPOOL_SAFE_POINT, or exit with code 85."
+    advice = "Have it write its state and exit with 85 when the path in TIDEPOOL_DUE exists."
     advice += ' Or leave out checkpoint = "exit", and it is saved unchanged.'
     hidden = "A pipeline hides that code, unless bash has `set -o pipefail`."
     return Verdict(
         Answer.BROKEN if run.outcome else Answer.UNKNOWN,
         [
-            f"The job offered no safe point {span}, although a checkpoint was due all along.",
-            "Until it offers one, a lost host makes it start again from its inputs.",
-            f"{advice} {hidden}"
-            if run.outcome
-            else f"{advice} If its first comes later, give a longer --within.",
+            f"The job did not exit with 85 {span}, although a checkpoint was due all along.",
+            "Until it does, a lost host makes it start again from its inputs.",
+            f"{advice} {hidden if run.outcome else 'If it does so later, give a longer --within.'}",
         ],
     )
 
@@ -160,7 +153,7 @@ def with_later_stages(passed: Verdict, later: Run, is_late: bool) -> Verdict:
 
 
 def with_brief_stages(passed: Verdict, everywhere: Run) -> Verdict:
-    untried = "There was no time to restore it from every safe point, so a brief stage may be untried."
+    untried = "There was no time to restore it from every exit with 85, so a brief stage may be untried."
     return passed if everywhere.outcome else passed._replace(lines=[*passed.lines, untried])
 
 
@@ -185,9 +178,8 @@ def judge_difference(found: Comparison, control: Comparison, spec: JobSpec) -> V
         lines = ["The job resumes wrongly: it differs where two undisturbed runs agree."]
         if _is_repeatable(found.stdout, control):
             lines += _parting(found.stdout, "resumed")
-        if _is_repeatable(found.stdout, control) and not spec.snapshots:
-            lines.append("Before each safe point, save all its state in /work and flush its output.")
-            lines.append("Offer from one process, when all others are at rest and no pipe holds output.")
+        if _is_repeatable(found.stdout, control) and spec.saves_at_exit:
+            lines.append("Before each exit with 85, save all its state in /work and flush its output.")
             lines.append("Print notes on resuming to stderr.")
         if blamed:
             lines.append(f"These results differ: {_named(blamed)}.")
@@ -265,7 +257,7 @@ def _doubt(plain: Run, resumed: Run, found: Comparison, spec: JobSpec) -> str:
         found.both_ended
         and printed[0]
         and len(set(printed)) == 1  # so an earlier stage may have printed all of that
-        and last.saved.offers >= COUNTED_OFFERS
+        and last.saved.exits >= COUNTED_EXITS
         and not _skipped_saved_work(plain, resumed)
     ):
         return "It printed nothing between its checkpoints, and may have started over. Print its progress."
@@ -281,10 +273,10 @@ def _doubt(plain: Run, resumed: Run, found: Comparison, spec: JobSpec) -> str:
 
 
 def _skipped_saved_work(plain: Run, resumed: Run) -> bool:
-    """Judged by its safe points or, if it offers them only when they are due, by its time."""
-    repeated_offers = resumed.offers - plain.offers
-    if plain.offers:
-        return repeated_offers < resumed.restores[-1].saved.offers / 2
+    """Judged by its exits with 85 or, if it makes them only when they are due, by its time."""
+    repeated_exits = resumed.exits - plain.exits
+    if plain.exits:
+        return repeated_exits < resumed.restores[-1].saved.exits / 2
     return plain.seconds > TIMED_SECONDS and resumed.seconds < QUICKER * plain.seconds
 
 

@@ -218,9 +218,6 @@ class GuardedSandbox:
     def set_due(self, due: bool) -> None:
         self._sandbox.set_due(due)
 
-    def set_wanted(self, wanted: bool) -> None:
-        self._sandbox.set_wanted(wanted)
-
     async def freeze(self) -> OutputPositions | None:
         positions = await self._sandbox.freeze()
         await self._check()

@@ -126,6 +126,7 @@ class Exits:
     def forget(self) -> None:
         with self._lock:
             self._left_off, self.call_offs = [], CallOffs()
+            self._tell("")
 
     def _add(self, pid: str) -> None:
         process, run, pids = status_of(pid, b"Tgid"), _run_of(pid), live_pids()

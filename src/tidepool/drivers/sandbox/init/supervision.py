@@ -19,6 +19,8 @@ TYPE_CHECKING = False  # importing `typing` would slow every start, and so would
 if TYPE_CHECKING:
     import signal as signal
     from collections.abc import Callable
+
+    Fork = Callable[[Callable[[], object]], int]  # runs that in a child, and returns its pid
 else:
     import _signal as signal
 
@@ -150,19 +152,30 @@ def withdraw() -> None:
     seccomp.libc.prctl(PR_SET_DUMPABLE, 0, 0, 0, 0)  # or the job could trace it and forge its reports
 
 
-def start(become: "Callable[[], object]", oom_score: int) -> int:
+def _fork(child: "Callable[[], object]") -> int:
+    if not (pid := os.fork()):
+        child()
+    return pid
+
+
+def start(become: "Callable[[], object]", oom_score: int, fork: "Fork" = _fork) -> int:
     """None of the job's code runs before this process has withdrawn."""
-    awaited, go_on = os.pipe()
-    adjust_oom_score(oom_score)
-    if (job := os.fork()) == 0:
+
+    def child() -> None:
         try:
             os.close(go_on)
             if os.read(awaited, 1):
                 become()
         finally:
             os._exit(127)
+
+    awaited, go_on = os.pipe()
+    adjust_oom_score(oom_score)
+    job = fork(child)
     withdraw()
     os.write(go_on, b"g")
+    os.close(go_on)
+    os.close(awaited)
     return job
 
 

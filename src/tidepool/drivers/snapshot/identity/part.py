@@ -25,6 +25,7 @@ if TYPE_CHECKING:
     from typing import Any
 
 _READ_ONLY, _REMOUNT, _BIND = 1, 32, 4096
+_NOT_IN_FORKS = 10
 _LARGEST_TABLE = 1 << 32
 _COARSE_CLOCK = 5
 _LEAST_SHIFT = (
@@ -171,6 +172,12 @@ class Identity(Part):
     def _map_empty_table(self) -> None:
         table.make_empty(self._table, self._size, self.raw_shift or 0, self._allowance())
         self.shim.map_table(b"/proc/self/fd/%d" % self._table)
+        # A fork that becomes the command, after exit 85, needs these addresses for a shim of its own.
+        state, size = (
+            ctypes.c_ulong(self.shim.place() + CODE_SIZE - PAGE),
+            ctypes.c_ulong(self._size + 2 * PAGE),
+        )
+        checked(seccomp.libc.madvise(state, size, _NOT_IN_FORKS))
 
     def _open_records(self, image: str, flags: int) -> Records:
         return Records(

@@ -91,12 +91,20 @@ class Criu:
         if error or code:
             raise error or Failed((code > 0 and self._complaint()) or f"the engine ended with {end}")
 
+    def fork(self, child: "Callable[[], object]") -> int:
+        """Under the job's filter. `child` must not return."""
+
+        def start() -> int:
+            if not (pid := _fork()):
+                child()
+            return pid
+
+        return self.under_filter(start)
+
     def _start(self, words: "list[str]", passed: "list[int]", channel: int) -> int:
         """`posix_spawn` would keep Python's lock while its child waits for the filter's listener."""
 
-        def fork() -> int:
-            if pid := _fork():
-                return pid
+        def become_criu() -> None:
             try:
                 for copy, descriptor in enumerate((channel, log.fileno(), log.fileno())):
                     os.dup2(descriptor, copy)
@@ -112,7 +120,7 @@ class Criu:
         environment["CRIU_LIBS_DIR"] = _NO_CODE
         environment["TIDEPOOL_OWN_85"] = "1"  # it makes a zombie again by exiting with that one's code
         with open(f"{self._scratch}/log", "wb") as log:
-            return self.under_filter(fork)
+            return self.fork(become_criu)
 
     def _complaint(self) -> str:
         errors = [line.partition("Error (")[2] for line in read(f"{self._scratch}/log").split("\n")]

@@ -5,7 +5,7 @@ import json
 import os
 
 from tidepool.drivers.snapshot.identity import walking
-from tidepool.drivers.snapshot.init.job import Job, read, write
+from tidepool.drivers.snapshot.init.job import Job, read
 from tidepool.drivers.snapshot.init.part import Part, lasting
 from tidepool.drivers.snapshot.layout import LEFT_ATTRIBUTES
 
@@ -32,27 +32,22 @@ class ExtendedAttributes(Part):
             is_deleted = each.target.endswith(" (deleted)") and not each.target.startswith("/proc/")
             if is_deleted and (its := _read(os.fsencode(each.path))):
                 found[each.path] = its
-        require_room(found)
+        _require_room(found)
         return found
 
     def restore(self, job: Job, record: "Record | None") -> None:
         _put_back(record or {})
 
 
-def require_room(record: "Record") -> None:
+def _require_room(record: "Record") -> None:
     """Raises `Decline` unless any host could take them."""
     for path, its in record.items():
         if sum(_ENTRY_BYTES + len(os.fsencode(name)) + len(its[name]) // 2 for name in its) > MOST_BYTES:
             raise lasting(f"{path!r} has over {MOST_BYTES:,} bytes of extended attributes")
 
 
-def leave(image: str) -> None:
-    """At an exit with 85, for `take_up` at the next start, which may be on another host."""
-    if found := _of_files():
-        write(f"{image}/{LEFT_ATTRIBUTES}", json.dumps(found))
-
-
 def take_up(image: str) -> None:
+    """Those in a checkpoint that 0.5 took at an exit with 85."""
     if os.path.exists(path := f"{image}/{LEFT_ATTRIBUTES}"):
         _put_back(json.loads(read(path)))
         os.unlink(path)

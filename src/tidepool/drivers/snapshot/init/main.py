@@ -7,6 +7,7 @@ import _socket
 import os
 import select
 import sys
+from functools import partial
 
 from tidepool.drivers.sandbox.init import seccomp, sleeper
 from tidepool.drivers.sandbox.init import supervision as init
@@ -24,41 +25,68 @@ from tidepool.drivers.snapshot.init import (
     refusals,
 )
 from tidepool.drivers.snapshot.init.disk_reads import DiskReads
-from tidepool.drivers.snapshot.init.job import Job, write
+from tidepool.drivers.snapshot.init.job import Job, read, write
 from tidepool.drivers.snapshot.init.part import Decline
 from tidepool.drivers.snapshot.init.parts import all_parts
 from tidepool.drivers.snapshot.init.snapshots import LAST_PID, Snapshots
 from tidepool.drivers.snapshot.layout import REAPER, REAPER_PID
 
+TYPE_CHECKING = False  # importing `typing` would slow every start
+if TYPE_CHECKING:
+    from tidepool.drivers.sandbox.init.supervision import Fork
+
 PR_SET_CHILD_SUBREAPER = 36
 
 
-def start(command: "list[str]", environment: "dict[str, str]", pid: int, oom_score: int, nice: int) -> None:
-    """Returns once the reaper and the command have both been executed, so that no snapshot has our code."""
+def start(
+    command: "list[str]",
+    environment: "dict[str, str]",
+    oom_score: int,
+    nice: int,
+    last_pid: int,
+    fork: "Fork",
+) -> int:
+    """Returns the command's pid once it and the reaper have been executed, so no snapshot has our code."""
 
     def become_reaper() -> None:
+        write(LAST_PID, REAPER_PID - 1)
+        if os.fork() or os.getpid() != REAPER_PID:
+            return  # as an orphan it is our main thread's child, whichever thread has forked
         os.setsid()
         seccomp.libc.prctl(PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0)
-        write(LAST_PID, pid - 1)
+        write(LAST_PID, last_pid)
         privileges.keep_only(0)
         os.nice(nice)
         confinement.limit(0)
         ours, theirs = _socket.socketpair()
         init.signal.pthread_sigmask(init.signal.SIG_SETMASK, init.signal.valid_signals())
-        if not os.fork():
+        if not (pid := os.fork()):
             init.become_job(command, environment, [*_output(), theirs.fileno()], 0, keeping=executed)
+        os.write(executed, b"%d" % pid)
         os.dup2(ours.fileno(), 0)
         os.closerange(1, executed)
         os.closerange(executed + 1, init.MOST_DESCRIPTORS)
         os.execve(REAPER, ["reaper", str(pid)], {})
 
     awaited, executed = os.pipe()
-    write(LAST_PID, REAPER_PID - 1)
-    init.start(become_reaper, oom_score)
+    os.waitpid(init.start(become_reaper, oom_score, fork), 0)
     os.close(executed)
-    os.read(awaited, 1)
-    os.close(awaited)
-    os.kill(pid, 0)  # it is there, if only as a zombie, unless the reaper failed
+    with open(awaited, "rb", buffering=0) as told:
+        pid = told.readall()
+    if not pid:
+        raise OSError("its reaper did not start")
+    return int(pid)
+
+
+def is_told_to_start_again() -> bool:
+    """After exit 85. It empties the sandbox of processes, and asks the agent."""
+    seccomp.libc.kill(-1, init.signal.SIGKILL)
+    while init.has_children():
+        init.signal.sigtimedwait({init.signal.SIGCHLD}, 0.01)
+    init.report(f"ended {RESTART_CODE}")
+    while (request := os.read(0, 64)) not in (b"again", b""):
+        pass  # for a snapshot, which the report has answered
+    return bool(request)
 
 
 def serve(snapshots: Snapshots, exits: Exits, reads: DiskReads) -> None:
@@ -134,8 +162,7 @@ def main(
             exits.call_offs.first_pid = first_pid
             seccomp.listen(watchers, exits)
             allocations.make_one()
-            snapshots.command = first_pid
-            start(command, environment, first_pid, oom_score, nice)
+            snapshots.command = start(command, environment, oom_score, nice, first_pid - 1, snapshots.fork)
         else:
             init.withdraw()
             watchers += snapshots.watchers()
@@ -148,15 +175,19 @@ def main(
     except Exception as error:
         _give_up(f"{failure} {_describe(error)}")
     init.report("started")
-    exits.command, reads = str(snapshots.command), DiskReads()
-    end = init.watch(snapshots.command, exits, is_watched, lambda: serve(snapshots, exits, reads), REAPER_PID)
-    if end == f"ended {RESTART_CODE}":
-        seccomp.libc.kill(-1, init.signal.SIGKILL)
+    answer = partial(serve, snapshots, exits, DiskReads())
+    while True:
+        exits.command = str(snapshots.command)
+        end = init.watch(snapshots.command, exits, is_watched, answer, REAPER_PID)
+        if end != f"ended {RESTART_CODE}" or not is_told_to_start_again():
+            init.end(end)
+        exits.forget()
         try:
-            extended_attributes.leave(snapshots.image)
+            snapshots.command = start(
+                command, environment, oom_score, nice, int(read(LAST_PID)), snapshots.fork
+            )
         except OSError as error:
-            end = f"cannot_watch {error}"
-    init.end(end)
+            init.end(f"cannot_watch {error}")
 
 
 def _give_up(report: str) -> None:

@@ -27,7 +27,7 @@ class Snapshots:
     def __init__(self, parts: "list[Part]", output: "list[int]") -> None:
         self.command = 0  # its pid
         self._criu, self._parts, self._output = Criu(), parts, output
-        self.image = self._criu.image
+        self.image, self.fork = self._criu.image, self._criu.fork
         self._records: dict[str, Any] = {}
 
     def take(self, hold: "Callable[[Job], None]") -> None:
