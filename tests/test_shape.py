@@ -2,9 +2,11 @@
 
 import ast
 import re
+import sys
 from collections import Counter
 from functools import cache
 from graphlib import TopologicalSorter
+from importlib.util import resolve_name
 from pathlib import Path
 
 import pytest
@@ -23,6 +25,7 @@ def modules_in(package):
 MODULES = modules_in(SOURCE)
 DRILLS = modules_in(ROOT / "drills")
 
+IN_A_JOB = "tidepool.client.executor.job"  # which has another name there
 CORES = ("model", "policy", "broker.core", "broker.replication.cold_start", "site.controller", "host.core")
 # Each folder, with the folders beside it that it must not import.
 APART = {
@@ -59,8 +62,9 @@ def imports_of(module):
         if isinstance(node, ast.Import):
             names.update(alias.name for alias in node.names)
         elif isinstance(node, ast.ImportFrom):
-            assert not node.level, f"{module} has a relative import"
-            names.update(f"{node.module}.{alias.name}" for alias in node.names)
+            assert not node.level or is_under(module, IN_A_JOB), f"{module} has a relative import"
+            base = resolve_name("." * node.level + (node.module or ""), IN_A_JOB)
+            names.update(f"{base}.{alias.name}" for alias in node.names)
     return names
 
 
@@ -93,6 +97,14 @@ def test_a_core_imports_no_io_however_indirectly(core):
         allowed = ("tidepool", *WITHOUT_IO)
         others = [name for name in imports_of(module) if not any(is_under(name, each) for each in allowed)]
         assert not others, f"{module} imports {others}"
+
+
+def test_what_an_executor_runs_in_a_job_imports_only_what_is_sent_with_it():
+    sent = (IN_A_JOB, "tidepool.client.sets", "tidepool.client.sent_files")
+    allowed = (*sent, "cloudpickle", *sys.stdlib_module_names)
+    names = {name for each in MODULES if each.startswith(sent) for name in imports_of(each)}
+    assert names
+    assert [name for name in names if not any(is_under(name, each) for each in allowed)] == []
 
 
 def test_the_table_names_every_package_once():

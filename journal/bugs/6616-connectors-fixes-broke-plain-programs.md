@@ -1,6 +1,6 @@
 # 6616: the fixes of 5606, 5610 and 6601 to 6612 broke 21 of 57 plain programs and Snakefiles
 
-State: partly fixed. Found by independent testing of those fixes.
+State: fixed, but for the type of a set, which is a limit in the guarantees. Found by independent testing of those fixes.
 
 Each fix sent or imposed more, and each such value could be wrong in the job.
 

@@ -1,6 +1,6 @@
 # 7603: a module's variable that held an open file was as on import
 
-State: partly fixed. Found by independent testing of connectors.
+State: fixed. Found by independent testing of connectors.
 
 **Seen.** A temperature of 300 was 1 in the call, as the same settings held a log. An SQLite table in memory was empty.
 
@@ -10,8 +10,10 @@ State: partly fixed. Found by independent testing of connectors.
 
 Slots and lists count as parts too, and a key that the caller has deleted goes. Beyond 20 parts that cannot travel, texts and numbers still do.
 
-**Left.** An object with methods whose connection the job has yet to open keeps its own flags and keys. Sending them broke lazy stores (7615). Beyond those 20 parts, other values are as on import. The expected failure is `[flag beside a connection]`.
+**Left by that.** An object with methods whose connection the job has yet to open keeps its own flags and keys. Sending them broke lazy stores (7615). Beyond those 20 parts, other values are as on import. The case is `[flag beside a connection]`.
 
 **Cost.** The database is sent with each function.
 
 **Test.** `test_a_call_gives_what_it_would_at_home`.
+
+**Ended by [comparing](../executor-compares.md).** Nothing is mended in part. A variable that differs and cannot be pickled fails the calls that use it.

@@ -2,6 +2,7 @@
 
 A call goes alone until others of its function have proved short, so long calls never wait for each other.
 A batch that fails or overruns is split. That is safe, because a job affects nothing but its own results.
+A job hands back the calls that it cannot keep apart from earlier ones.
 """
 
 from collections import deque
@@ -67,7 +68,7 @@ class Backlog:
             batch.append(self.calls.popleft())
         return batch
 
-    def split(self, batch: Sequence[Call]) -> None:
+    def take_back(self, batch: Sequence[Call], largest_batch: int) -> None:
         for call in batch:
-            call.largest_batch = max(1, len(batch) // SPLIT_INTO)
+            call.largest_batch = max(1, largest_batch)
         self.calls.extendleft(reversed(batch))

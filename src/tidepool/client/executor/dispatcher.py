@@ -11,9 +11,10 @@ from pathlib import Path
 from statistics import fmean
 
 from tidepool.client.ahead import ahead
-from tidepool.client.executor.batching import OVERRUN_SECONDS, Backlog, Call
-from tidepool.client.executor.pickling import Outcome, outcomes_in, write_program
-from tidepool.client.executor.runner import OUTCOMES
+from tidepool.client.executor.batching import OVERRUN_SECONDS, SPLIT_INTO, Backlog, Call
+from tidepool.client.executor.job.entry import OUTCOMES
+from tidepool.client.executor.job.parcel import Outcome
+from tidepool.client.executor.program import outcomes_in, result_of, write_program
 from tidepool.client.session import Session, has_stopped
 from tidepool.files.excerpts import entry_name
 from tidepool.model.errors import Code, TidepoolError
@@ -40,6 +41,7 @@ class Dispatcher:
         self._lock, self._woken = threading.RLock(), threading.Event()
         self._unfinished: set[Call] = set()
         self._later: dict[Session, None] = {}  # with inputs that had changed, the latest last
+        self._drawn: set[bytes] = set()  # the states from which calls have drawn random numbers
         self._is_closed = False
         self._error: BaseException | None = None
 
@@ -55,9 +57,7 @@ class Dispatcher:
             self._unfinished.add(call)
             if call.session:
                 self._later[call.session] = None
-            unfinished = [
-                call
-            ]  # emptied, so that a future which the caller keeps does not keep its arguments
+            unfinished = [call]  # emptied, so that a future that is kept does not keep its arguments
             call.future.add_done_callback(lambda _: self._forget(unfinished.pop()))
             self._backlog.calls.append(call)
         self._woken.set()
@@ -192,7 +192,7 @@ class Dispatcher:
     def _fail(self, calls: list[Call], error: TidepoolError, for_good: bool = False) -> None:
         if len(calls) > 1 and not for_good:
             with self._lock:
-                self._backlog.split(calls)
+                self._backlog.take_back(calls, len(calls) // SPLIT_INTO)
         else:
             for call in filter(self._begin, calls):
                 call.future.set_exception(error)
@@ -201,11 +201,24 @@ class Dispatcher:
         if returned := [each for each in outcomes if not each.traceback]:  # an error may come early
             seconds, size = fmean(e.seconds for e in returned), fmean(len(e.pickled) for e in returned)
             self._backlog.learn(calls[0].kind, seconds, size)
-        for call, outcome in zip(calls, outcomes, strict=True):
+        with self._lock:
+            self._backlog.take_back(calls[len(outcomes) :], len(outcomes))
+        for call, outcome in zip(calls, outcomes, strict=False):
             if self._begin(call):
                 try:
-                    result = outcome.result()
+                    self._require_new_numbers(outcome)
+                    result = result_of(outcome)
                 except BaseException as error:
                     call.future.set_exception(error)
                 else:
                     call.future.set_result(result)
+
+    def _require_new_numbers(self, outcome: Outcome) -> None:
+        """At home, such a module would be imported once, and each call would go on with its generator."""
+        for state, module in outcome.drawn.items():
+            if state in self._drawn:
+                raise RuntimeError(
+                    f"This call drew the same random numbers as another, since each imports {module}, "
+                    "which seeds a generator. Seed it in the call, or make one there."
+                )
+        self._drawn.update(outcome.drawn)

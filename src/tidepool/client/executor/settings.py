@@ -10,12 +10,10 @@ from typing import Any
 _OF_DECIMAL = ("prec", "rounding", "Emin", "Emax", "capitals", "clamp")
 _SET_FILTERS = """
 import sys
-if getattr(it, "_of_the_caller", None) != value:  # or those of modules that calls import would go
-    it.resetwarnings()
-    it._of_the_caller = value
-    for action, text, module, name, *place in value:
-        if kind := getattr(sys.modules.get(module), name, None):
-            it.filters.append((action, text, kind, *place))
+it.resetwarnings()
+for action, text, module, name, *place in value:
+    if kind := getattr(sys.modules.get(module), name, None):
+        it.filters.append((action, text, kind, *place))
 """
 _SET_LOGGING = """
 import sys
@@ -28,12 +26,12 @@ for stream, level, formatter in value["streams"] * (not it.root.handlers):
 _SET_ZONE = """
 import os, tempfile
 name, rules = value
-if os.environ.get("TZ") == getattr(it, "_of_the_caller", None) and (name or rules):
+if "TZ" not in os.environ and (name or rules):
     if rules and not os.path.isfile(f"/usr/share/zoneinfo/{name}"):
         with tempfile.NamedTemporaryFile(delete=False) as file:
             file.write(rules)
         name = file.name
-    os.environ["TZ"] = it._of_the_caller = name
+    os.environ["TZ"] = name
     it.tzset()
 """
 
@@ -74,11 +72,7 @@ _SETTINGS: list[tuple[str, Callable[[Any], object], str]] = [
         ),
         "for name in value: setattr(it.getcontext(), name, value[name])",
     ),
-    (
-        "random",
-        lambda it: it.getstate(),
-        "it.setstate(value); number and it.seed(it.getrandbits(128) + number)",
-    ),
+    ("random", lambda it: it.getstate(), "it.setstate(value)"),
     (
         "warnings",
         lambda it: [(*each[:2], each[2].__module__, each[2].__name__, *each[3:]) for each in it.filters],
@@ -94,7 +88,7 @@ _SETTINGS: list[tuple[str, Callable[[Any], object], str]] = [
     (
         "numpy.random",
         lambda it: tuple(getattr(each, "tolist", lambda each=each: each)() for each in it.get_state()),
-        "it.set_state(value); number and it.seed([*it.bytes(16), number])",
+        "it.set_state(value)",
     ),
     (
         "matplotlib",

@@ -6,7 +6,6 @@ import pickle
 from collections.abc import Iterator
 from typing import Any
 
-NAME_IN_A_JOB = "_tidepool_caches"
 Entry = tuple[tuple[object, ...], dict[str, object], object]  # a call's arguments, and its result
 
 

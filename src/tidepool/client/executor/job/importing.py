@@ -1,0 +1,147 @@
+"""Imports the user's own modules in a job, from the texts that the caller has sent."""
+
+import __future__
+
+import ast
+import os
+import sys
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+from importlib import import_module
+from importlib.abc import Loader
+from importlib.machinery import ModuleSpec
+from pathlib import PurePath
+from types import ModuleType
+from typing import Any
+
+from ...sent_files import SentFiles
+from .generators import SeededGenerators
+from .lacking import Lacking, is_stand_in, stand_in
+from .parcel import Imports
+from .unpickling import loads
+
+_SEARCHES = {"glob.glob", "os.walk", "pathlib.Path.glob", "pathlib.Path.rglob"}
+
+
+class Importer(Loader):
+    def __init__(self, imports: Imports, generators: SeededGenerators) -> None:
+        self._sources, self._imported, self._small_values, self._home = imports
+        self._generators, self._files = generators, SentFiles(os.getcwd())
+        self._borrowed: dict[tuple[str, str], bytes | None] = {}  # the small values that an import wanted
+        sys.meta_path.insert(0, self)
+        sys.addaudithook(self._on_event)
+
+    def import_all(self) -> None:
+        for name in self._imported:
+            import_module(name)
+
+    def serves(self, other: Imports) -> bool:
+        """Whether importing for another call would have done the very same."""
+        is_same = (other.sources, other.imported, other.home) == (self._sources, self._imported, self._home)
+        return is_same and all(other.small_values.get(key) == each for key, each in self._borrowed.items())
+
+    def _on_event(self, event: str, arguments: tuple[Any, ...]) -> None:
+        """A search of a folder that only the caller has would find nothing, and raise nothing."""
+        if event in _SEARCHES and isinstance(arguments[0], str | PurePath):
+            path, home = PurePath(arguments[0]), PurePath(self._home)
+            top = PurePath(*path.parts[: len(home.parts) + 1])  # which may be there as `software`
+            is_here = os.access(home, os.W_OK) or (top != home and os.path.exists(top))
+            if path.is_relative_to(home) and home.name and not is_here:
+                raise Lacking(f"The job has no {path}. Put it in `inputs`, and name it by a relative path.")
+
+    def find_spec(self, name: str, path: object = None, target: object = None) -> ModuleSpec | None:
+        if name not in self._sources:
+            return None
+        spec = ModuleSpec(name, self, origin=self._sources[name].file)
+        spec.has_location = bool(spec.origin)
+        if self._sources[name].is_package:  # its compiled parts may be among the job's inputs
+            spec.submodule_search_locations = [os.path.abspath(name.replace(".", "/"))]
+        return spec
+
+    def exec_module(self, module: ModuleType) -> None:
+        file, text, _ = self._sources[name := module.__name__]
+        tree = ast.parse(text, file or name)
+        whole = compile(tree, file or name, "exec")
+        if name not in self._imported:
+            with self._generators.importing(module):
+                exec(whole, vars(module))
+            return
+        flags = whole.co_flags & __future__.annotations.compiler_flag
+        with _silence(), self._files.kept(self._home):  # the caller has had what it prints and writes
+            for statement in tree.body:
+                self._run(statement, module, flags)
+        module.__doc__ = ast.get_docstring(tree, clean=False)
+
+    def _run(self, statement: ast.stmt, module: ModuleType, flags: int) -> None:
+        """A statement may fail for want of a file or a package. What it made arrives as state."""
+        file, scope = module.__file__ or "", vars(module)
+        for each in (flags, __future__.annotations.compiler_flag):
+            try:
+                return exec(compile(ast.Module([statement], []), file, "exec", each), scope)
+            except (Exception, SystemExit) as raised:
+                error = raised
+            if not isinstance(statement, ast.FunctionDef | ast.ClassDef):
+                break
+        if isinstance(statement, ast.Import) and len(statement.names) > 1:
+            for alias in statement.names:
+                self._run(ast.copy_location(ast.Import([alias]), statement), module, flags)
+            return None
+        acted_on = scope.get(_subject_of(statement))
+        if self._is_a_librarys(acted_on) and not isinstance(error, Lacking):  # no state brings what it sets
+            raise error
+        for name in _bound_by(statement) - scope.keys():
+            scope[name] = stand_in(f"{file}, line {statement.lineno} fails in the job: {error!r}")
+            small = self._borrowed[module.__name__, name] = self._small_values.get((module.__name__, name))
+            if small:
+                with suppress(ImportError, AttributeError):
+                    scope[name] = loads(small)
+        return None
+
+    def _is_a_librarys(self, value: object) -> bool:
+        if is_stand_in(value):
+            return False
+        module = value.__name__ if isinstance(value, ModuleType) else str(getattr(value, "__module__", ""))
+        if isinstance(value, type) or module in (*self._sources, "logging") or module not in sys.modules:
+            return False  # a log's file changes no answer
+        if isinstance(value, ModuleType):
+            return True
+        return any(
+            value is each
+            for name in (module, module.partition(".")[0])
+            for each in vars(sys.modules[name]).values()
+        )
+
+
+def _subject_of(statement: ast.stmt) -> str:
+    """The `a` of `a.b(...)` or `a.b().c = ...`."""
+    node: ast.AST = statement.targets[0] if isinstance(statement, ast.Assign) else statement
+    while isinstance(node, ast.Expr | ast.Attribute | ast.Subscript | ast.Call):
+        node = node.func if isinstance(node, ast.Call) else node.value
+    return node.id if isinstance(node, ast.Name) and isinstance(node.ctx, ast.Load) else ""
+
+
+def _bound_by(node: ast.AST) -> set[str]:
+    if isinstance(node, ast.FunctionDef | ast.AsyncFunctionDef | ast.ClassDef):
+        return {node.name}
+    if isinstance(node, ast.alias):
+        return {node.asname or node.name.partition(".")[0]}
+    if isinstance(node, ast.Name) and isinstance(node.ctx, ast.Store):
+        return {node.id}
+    return set[str]().union(*map(_bound_by, ast.iter_child_nodes(node)))
+
+
+@contextmanager
+def _silence() -> Iterator[None]:
+    def point(descriptors: list[int]) -> None:
+        sys.stdout.flush()
+        sys.stderr.flush()
+        for number, descriptor in enumerate(descriptors, 1):
+            os.dup2(descriptor, number)
+            os.close(descriptor)
+
+    kept = [os.dup(1), os.dup(2)]
+    point([os.open(os.devnull, os.O_WRONLY) for _ in kept])
+    try:
+        yield
+    finally:
+        point(kept)

@@ -1,0 +1,134 @@
+"""Packs a function with the user's own modules, as they are now, and then its arguments."""
+
+import abc
+import os
+import pickle
+import sys
+from collections.abc import Callable
+from contextlib import suppress
+from functools import cached_property, partial
+from pathlib import Path
+from types import FunctionType, ModuleType
+from typing import Any
+
+from tidepool.client.executor.job.graph import CACHED, Graph, Reading, in_libraries
+from tidepool.client.executor.job.parcel import Imports, Parcel, State, Variable
+from tidepool.client.executor.own_modules import OwnModules, imports_of_file
+from tidepool.client.executor.pickler import Pickler, optional
+from tidepool.client.executor.settings import library_settings
+
+SMALL_BYTES = 16 << 10  # a value that also travels alone, in case the statement that makes it fails
+
+
+class Function:
+    """Packed once, however many calls `map` makes of it, unless their arguments bring more code."""
+
+    def __init__(self, function: Callable[..., Any], software: Path | None, initializer: object) -> None:
+        self._function, self._initializer, self._own = function, initializer, OwnModules(software)
+        self._modules: set[str] = set()  # that arguments have named
+        self._defined: dict[str, object] = {}  # the script's classes and functions among arguments
+        self.has_inputs = False
+        inner = function.func if isinstance(function, partial) else function
+        self.name: str = getattr(inner, "__name__", type(inner).__name__)
+        self.kind = self.name, getattr(inner, "__code__", None)
+
+    def __call__(self, *args: Any) -> Any:
+        return self._function(*args)
+
+    @property
+    def parcel(self) -> bytes:
+        return self._packing.parcel
+
+    def pack(self, args: tuple[object, ...], kwargs: dict[str, Any]) -> bytes:
+        """The script's code among the arguments goes with the function, so that both share its variables."""
+        pickler, pickled = self._packing.arguments((args, kwargs))
+        modules = {name for name in pickler.modules if self._own.sources([name])}
+        modules -= self._packing.sources.keys() | self._modules
+        if not modules and all(self._defined.get(name) is each for name, each in pickler.defined.items()):
+            return pickled
+        self._defined |= pickler.defined
+        self._modules |= modules
+        del self._packing
+        return self._packing.arguments((args, kwargs))[1]
+
+    @cached_property
+    def _packing(self) -> "_Packing":
+        in_libraries.cache_clear()
+        value = self._function, library_settings(), self._initializer, self._defined
+        _with_definitions(trial := Pickler(self._own), value)
+        names = {*trial.modules, *self._modules}
+        while more := (packing := _Packing(self._own, value, names)).further_modules():
+            names |= more
+        return packing
+
+
+class _Packing:
+    def __init__(self, own: OwnModules, value: object, modules: set[str]) -> None:
+        first = _imported_by_the_script(own)
+        self._own, self._graph, self.sources = own, Graph(own), own.sources({*first, *modules})
+        others = (name for name in reversed(list(sys.modules)) if name in self.sources and sys.modules[name])
+        imported = list(dict.fromkeys((*first, *others)))
+        owners = self._graph.read(sys.modules[name] for name in imported)
+        self._function = Pickler(own, graph=self._graph)
+        function = _with_definitions(self._function, value)
+        self._classes, self._reached = dict(self._function.bare), set[str]()
+        self._small_values: dict[tuple[str, str], bytes] = {}
+        # The last goes first, as each variable must bring those of its objects that later ones name.
+        states = [self._state(*each) for each in reversed(owners)][::-1]
+        classes = Pickler(own).pickled([optional(each) for each in self._classes.values()])
+        imports = Imports(self.sources, imported, self._small_values, os.getcwd())
+        self.parcel = pickle.dumps(Parcel(imports, classes, states, function))
+
+    def further_modules(self) -> set[str]:
+        """The user's modules that only the values of variables name."""
+        return {name for name in self._reached if name in self._own} - self.sources.keys()
+
+    def arguments(self, value: object) -> tuple[Pickler, bytes]:
+        pickler = Pickler(self._own, graph=self._graph, after=self._function)
+        return pickler, _with_definitions(pickler, value)
+
+    def _state(self, owner: Any, readings: dict[str, Reading]) -> State:
+        variables = [(name, self._variable(owner, name, readings[name])) for name in reversed(readings)]
+        registered = vars(abc)["_get_dump"](owner)[0] if isinstance(owner, abc.ABCMeta) else ()
+        virtual = self._pickled([each() for each in registered])
+        return State(self._pickled(owner), dict(reversed(variables)), virtual)
+
+    def _variable(self, owner: Any, name: str, reading: Reading) -> Variable:
+        number, digest, value = reading
+        objects = self._graph.objects[number]
+        shared = {at: each for at, each in objects.items() if (number, at) in self._graph.shared}
+        try:
+            pickled = self._pickled((value, shared), named_below=number)
+        except Exception:
+            return Variable(number, digest, None)
+        if type(owner) is ModuleType and len(pickled) < SMALL_BYTES and not callable(value):
+            with suppress(Exception):
+                if len(alone := self._pickled(value)) < SMALL_BYTES:
+                    self._small_values[owner.__name__, name] = alone
+        return Variable(number, digest, pickled)
+
+    def _pickled(self, value: object, named_below: int = 0) -> bytes:
+        pickler = Pickler(self._own, graph=self._graph, named_below=named_below, is_state=True)
+        pickled = pickler.pickled(value)
+        self._reached.update(pickler.modules)
+        self._classes |= pickler.bare
+        return pickled
+
+
+def _with_definitions(pickler: Pickler, value: object) -> bytes:
+    """Two pickles: the value, and by name the script's classes and functions that it has brought."""
+    pickler.dump(value)
+    return pickler.pickled(dict(pickler.defined))
+
+
+def _imported_by_the_script(own: OwnModules) -> list[str]:
+    """A call may never name the module that sets a library up."""
+    script = vars(sys.modules["__main__"])
+    names = [*imports_of_file(script.get("__file__")), *map(_module_of, list(script.values()))]
+    return [name for name in dict.fromkeys(names) if name in sys.modules and name in own]
+
+
+def _module_of(value: object) -> str:
+    if isinstance(value, ModuleType):
+        return value.__name__
+    return value.__module__ if isinstance(value, type | FunctionType | CACHED) else type(value).__module__
