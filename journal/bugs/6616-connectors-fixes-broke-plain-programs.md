@@ -10,10 +10,10 @@ Each fix sent or imposed more, and each such value could be wrong in the job.
 
 **Those fixes broke five more.** Trying to unpickle a value at home ran its `__del__` there, which deleted a user's folder; an exception is now made without its `__init__` instead. Leaving out the files of `logging` gave calls stale inputs. Changing a list in place changed two names that were one list only in the job. A quoted `#` passed for a comment, and a shared set was checked at each reference. All five are fixed.
 
-**Open.** A set that keeps its order is of a subclass, so `type(x) is set` is false and `yaml.safe_dump` refuses it. We kept that, as the other order mislabelled results. Sets of whole numbers mostly stay plain.
+**A limit.** A set that keeps its order is of a subclass, so `type(x) is set` is false and `yaml.safe_dump` refuses it. We kept that, as the other order mislabelled results. Sets of whole numbers mostly stay plain.
 
-**Attempt.** We tried to build a plain set in the caller's order, by adding its items in every possible order. For four texts and 100 pairs of hash seeds that worked 6 times. A plain set's order follows the hashes, and a job cannot be given the caller's: Python draws 24 random bytes, and `PYTHONHASHSEED` takes 4.
+**Attempt.** We tried to build a plain set in the caller's order, by adding its items in every possible order. For four texts and 100 pairs of hash seeds that worked 6 times. A plain set's order follows the hashes, and `PYTHONHASHSEED` takes only 4 of the 24 random bytes that Python draws. With all 24, given through a preloaded `getrandom`, only 134 of 300 pickled sets kept their order.
 
 **Kept.** An absolute path in a cache travels as one in a variable does, and fails aloud. A file among the `inputs` that the script writes between calls, other than its own output, is sent again for each.
 
-**Tests.** `test_what_travels_with_a_call_does_it_no_harm`, `test_a_helpers_values_keep_their_identities_and_places`, and the expected failure `test_a_set_arrives_as_a_plain_set`.
+**Tests.** `test_what_travels_with_a_call_does_it_no_harm`, `test_a_helpers_values_keep_their_identities_and_places`, and `test_a_set_arrives_in_its_order_as_a_subclass`.

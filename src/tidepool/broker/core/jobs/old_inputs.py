@@ -5,17 +5,16 @@ from msgspec.structs import replace
 from tidepool.broker.core.schema import Submission
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.rows import filled
-from tidepool.model.spec import InputSource
+from tidepool.model.spec import CONTENTS, InputSource
 from tidepool.model.views import RerunRequest
 
 
 def without_folders(old: Submission, request: RerunRequest) -> Submission:
     """Laying the new contents over the old would keep a file that has been deleted or renamed."""
-    is_unrecorded = old.spec.inputs and all(each.excerpt for each in old.sources)
-    if is_unrecorded and any(not each.is_one_name for each in request.sources):
+    if _has_unrecorded_inputs(old) and any(not each.is_one_name for each in request.sources):
         raise TidepoolError(
             Code.CONFLICT,
-            "An older client submitted this job, so the pool cannot tell which inputs came from that folder. "
+            "This job has no record of which inputs came from that folder, as when an older client sent it. "
             "Name the mended files, or submit a new job.",
         )
     gone = [each for each in old.sources if _is_given(each, request)]
@@ -35,6 +34,13 @@ def without_folders(old: Submission, request: RerunRequest) -> Submission:
         only = tuple(sorted({name for each in names for name in each or ()}))
         spec = replace(spec, inputs=spec.inputs if only else None, only_inputs=only)
     return replace(old, spec=spec, sources=kept)
+
+
+def _has_unrecorded_inputs(old: Submission) -> bool:
+    """Shared ones, or the contents of a row's own folder."""
+    recorded = {each.excerpt for each in old.sources}
+    folders = {each.bundle.digest for each in old.spec.excerpts if each.bundle and each.lands_as == CONTENTS}
+    return bool(old.spec.inputs and None not in recorded) or not folders <= recorded
 
 
 def _is_given(old: InputSource, request: RerunRequest) -> bool:
