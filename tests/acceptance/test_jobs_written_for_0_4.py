@@ -64,3 +64,13 @@ def test_status_tells_a_job_that_never_exits_with_85_how_to_be_saved(up):
     job = world.submit("--checkpoint=exit", "--checkpoint-every=1s", "--", "sleep", "600")
     view = world.status(job, lambda view: "exit with 85" in view.reason)
     assert ('leave out checkpoint = "exit"' in view.reason, view.saved_checkpoint) == (True, 0)
+
+
+def test_a_job_of_files_is_told_what_snapshots_cannot_do_for_it(up, tmp_path):
+    world, flags = up(), ("--checkpoint=files", "--checkpoint-every=1s", "--")
+    semaphore = "import ctypes, time; ctypes.CDLL(None).semget(0, 1, 0o600); time.sleep(600)"
+    declined, saved = world.submit(*flags, "python3", "-c", semaphore), world.submit(*flags, "sleep", "600")
+    reason = world.status(declined, lambda view: view.reason_code == "snapshot_declined").reason
+    assert "semaphores" in reason and '"files" now means snapshots' in reason
+    world.status(saved, lambda view: view.saved_checkpoint)
+    assert "only when one is due is missing" in world.run("fetch", "--checkpoint", saved, tmp_path).stderr

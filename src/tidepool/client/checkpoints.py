@@ -14,7 +14,7 @@ from tidepool.model.ids import JobId
 from tidepool.model.job import JobState
 from tidepool.model.limits import MAX_PAGE
 from tidepool.model.routes import CheckpointsQuery, ExportRequest, Nothing, StatusQuery
-from tidepool.model.spec import EXIT
+from tidepool.model.spec import EXIT, FILES
 from tidepool.model.views import CheckpointView
 
 log = logging.getLogger(__name__)
@@ -29,6 +29,12 @@ def exported(call: Caller, job: JobId, *, to_resume: bool = False) -> list[Check
     """
     if not (to_resume and STOPPED.intersection(call(routes.STATUS, StatusQuery(), job).counts or ())):
         _save_first(call, job)
+    if not to_resume and call(routes.SPEC, Nothing(), job).checkpoint == FILES:
+        log.warning(
+            'checkpoint = "files" now means snapshots, under which no save is ever due. So any state that %s '
+            'writes only when one is due is missing or old. Use checkpoint = "exit" for that.',
+            job,
+        )
     call(routes.EXPORT, ExportRequest(to_resume), job)
     views = _awaited(call, job)
     if late := [view.id for view in views if view.can_ask]:  # they have saved for the first time since
@@ -47,7 +53,7 @@ def _save_first(call: Caller, job: JobId) -> None:
             f"{job} could not be saved, and has work that its last save lacks. See `tidepool status {job}`, "
             "and try again. To give that work up, `hold` it first.",
         )
-    # It can be saved only at a safe point, and may never offer another.
+    # It can be saved only when it exits with 85, which it may never do again.
     log.warning("%s could not be saved now, so this is an older save, without its work since.", job)
 
 

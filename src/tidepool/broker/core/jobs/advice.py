@@ -3,6 +3,10 @@
 from tidepool.model.spec import JobSpec
 
 LONG_SECONDS = 300.0
+FILES_MEANS_SNAPSHOTS = (
+    'Its safe points no longer save it, as checkpoint = "files" now means snapshots. '
+    'With "exit", it is saved whenever it writes its state and exits with 85.'
+)
 
 
 def way_to_save(spec: JobSpec, unsaved_seconds: float) -> str:

@@ -5,7 +5,7 @@ from math import ceil
 
 from msgspec.structs import replace
 
-from tidepool.broker.core.jobs.advice import way_to_save
+from tidepool.broker.core.jobs.advice import FILES_MEANS_SNAPSHOTS, way_to_save
 from tidepool.broker.core.jobs.family import Family
 from tidepool.broker.core.jobs.history import Histories
 from tidepool.broker.core.jobs.losses import losses_of
@@ -17,7 +17,7 @@ from tidepool.broker.core.settings import Clock
 from tidepool.model.ids import HostName, JobId, task_of
 from tidepool.model.job import CUT_SHORT, FINAL_STATES, JobRecord, JobState, ResourceUse
 from tidepool.model.reasons import Reason
-from tidepool.model.spec import EXIT, JobSpec, Resources
+from tidepool.model.spec import EXIT, FILES, JobSpec, Resources
 from tidepool.model.units import format_duration
 from tidepool.model.views import HolderView, InstanceView, JobView, Source
 
@@ -102,6 +102,8 @@ class Viewer:
     def job(self, family: Family, record: JobRecord) -> JobView:
         submission, saved = family.submission, record.saved
         code, reason = self._reason(family, record)
+        if code == Reason.SNAPSHOT_DECLINED and family.submission.spec.checkpoint == FILES:
+            reason = f"{reason} {FILES_MEANS_SNAPSHOTS}"
         may_lack_end = record.may_lack_end or (
             submission.may_lack_ends and record.state is JobState.CANCELLED
         )
