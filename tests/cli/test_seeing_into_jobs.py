@@ -119,11 +119,18 @@ def test_only_its_user_and_an_administrator_see_into_a_job(shared_pool, client, 
             eve.ps(hers)
 
 
+def test_all_cores_but_one_is_explained(client):
+    program = "import multiprocessing as m; m.Pool(m.cpu_count() - 1)"
+    hinted, other = (client.submit(JobSpec(("python3", "-c", each))) for each in (program, "1 / 0"))
+    assert "give it more with `cores`" in client.wait(hinted).reason
+    assert client.wait(other).reason == "exited with code 1"
+
+
 COUNTER = "import time\nfor n in range(40):\n    print(n)\n    time.sleep(0.2)"
 
 
 def test_following_gives_each_line_once_through_a_restore(shared_pool, client):
-    job, notes, parts = client.submit(JobSpec(("sh", "-c", f"python3 -uc '{COUNTER}' >log"))), [], []
+    job, notes, parts = client.submit(JobSpec(("sh", "-c", f"python3 -c '{COUNTER}' >log"))), [], []
     with ThreadPoolExecutor() as threads:
         following = client.tail_file(job, "log", lines=None, follow=True, on_note=notes.append)
         done = threads.submit(lambda: [parts.append(data) for data in following])

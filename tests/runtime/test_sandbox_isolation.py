@@ -46,7 +46,7 @@ async def test_the_hosts_java_finds_its_settings(start):
 async def test_the_pools_own_files_are_only_its_helpers(start):
     others = f"! -type d ! -lname {Path(bubblewrap.PYTHON).resolve().name}"
     job = await start(f"find {bubblewrap.OWN_FILES} /etc/python3* {others} -printf '%f '")
-    helpers = ["__init__.py", "guest.py", "sitecustomize.py"]
+    helpers = ["__init__.py", "guest.py", "sitecustomize.py", "sitecustomize.py"]
     assert (await job.finish(), sorted(job.stdout.split())) == (SUCCESS, helpers)
 
 

@@ -173,7 +173,7 @@ class JobView(Struct, frozen=True):
     campuses: tuple[CampusName, ...] = ()  # that it is bound to, by its own wish or its parents'
     source: Source | None = None
     seconds_left: float | None = None  # of an array, by how long those of its jobs took that have succeeded
-    reruns: tuple[JobId, ...] = ()  # that run it, or some of its jobs, again
+    reruns: tuple[JobId, ...] = ()  # that run it, or some of its jobs, again. Lists leave them out.
     command: tuple[str, ...] | None = None  # with its row filled in. Lists leave it out.
     # Of a running job, from its host, and at most 10 s old. Lists leave them out, as does a wait.
     cores_in_use: float | None = None

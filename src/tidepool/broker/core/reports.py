@@ -88,7 +88,13 @@ class Reports:
 
     def status(self, user: UserName, job: JobId) -> JobView:
         family, record = self._jobs.owned(user, job)
-        return self._viewer().job(family, record) if record else self._viewer().array(family)
+        view = self._viewer().job(family, record) if record else self._viewer().array(family)
+        if not family.submission.reruns:
+            return view
+        _, dot, task = job.partition(".")
+        named = (f"{number}{dot}{task}" for number in family.submission.reruns)
+        reruns = tuple(each for each in named if self._jobs.find(each) or each in self._jobs.families)
+        return replace(view, reruns=reruns)
 
     def spec(self, user: UserName, job: JobId) -> JobSpec:
         return self._jobs.owned(user, job)[0].submission.spec

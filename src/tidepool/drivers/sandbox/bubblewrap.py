@@ -279,6 +279,7 @@ def _small_files(launch: Launch, host_name: str) -> dict[str, bytes]:
             b"root:x:0:0:root:/root:/bin/sh\nnobody:x:65534:65534:nobody:/nonexistent:/usr/sbin/nologin\n",
             "/etc/group": b"job:x:1000:\nroot:x:0:\nnogroup:x:65534:\n",
             "/etc/hosts": f"127.0.0.1 localhost {host_name} tidepool\n::1 localhost\n".encode(),
+            f"{OWN_FILES}/{_site_packages(launch)}/sitecustomize.py": site,  # for every other Python
             f"{package}/__init__.py": own_files.OPEN_PACKAGE,
             f"{package}/guest.py": own_files.read("tidepool", "guest.py"),
         }

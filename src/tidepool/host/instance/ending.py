@@ -9,10 +9,11 @@ from tidepool.drivers.sandbox.shown import is_given, place_of
 from tidepool.files.pack import Packed
 from tidepool.files.results import missing_results, pack_results
 from tidepool.host.core import effects, events
+from tidepool.host.instance.hints import with_hint
 from tidepool.host.instance.workplace import Workplace
 from tidepool.host.servers.retry import with_retries
 from tidepool.model.errors import Code, TidepoolError
-from tidepool.model.job import Cause, Ending, Outcome, Output, ResultsReceipt
+from tidepool.model.job import Cause, Ending, Outcome, Output, ResultsReceipt, Stream
 from tidepool.tasks import in_thread
 
 log = logging.getLogger(__name__)
@@ -41,7 +42,11 @@ async def upload_end(place: Workplace, order: effects.UploadEnd) -> Ending:
             )
         results = await _upload_results(place, order.epoch, packed, output)
     place.require_intact()
-    return Ending(_judge(order.outcome, missing), output, receipts, results, place.used())
+    outcome = _judge(order.outcome, missing)
+    if not outcome.is_success:
+        _, stderr = await in_thread(place.spool.tail, Stream.STDERR, 0)
+        outcome = with_hint(outcome, place.order.record.needs.cores, stderr)
+    return Ending(outcome, output, receipts, results, place.used())
 
 
 async def unless_a_result_is_missing(place: Workplace, epoch: int, outcome: Outcome) -> Outcome:

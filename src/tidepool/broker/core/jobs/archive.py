@@ -15,6 +15,7 @@ from msgspec import Struct
 from tidepool.broker.core.accounts.footprint import Footprint, weight_of, weight_of_packed
 from tidepool.broker.core.jobs.family import Family, Group, Volume, stored_bytes
 from tidepool.broker.core.jobs.history import Histories
+from tidepool.broker.core.jobs.tally import Tally
 from tidepool.broker.core.outbox import Outbox
 from tidepool.broker.core.placement.directory import Demand
 from tidepool.broker.core.schema import Submission, Table
@@ -165,7 +166,7 @@ class Archive:
 
     def _pack(self, group: Group) -> Volume:
         pile, contents, size = self._piles[group], dict[int, _Rows](), 0
-        singles, stored = list[Submission](), 0
+        singles, stored, tally = list[Submission](), 0, Tally()
         self._outbox.cut()
         for member, family in pile.items():
             if len(contents) == self._volume_jobs or size >= FULL_AT_BYTES:
@@ -182,7 +183,9 @@ class Archive:
                 self._outbox.delete(key)
                 size += len(value)
             singles += [submission] if submission else []
-            stored += stored_bytes(record) if record else 0
+            if record:
+                stored += stored_bytes(record)
+                tally.count(record, +1)
         for member in contents:
             del pile[member]
         if not pile:
@@ -190,7 +193,8 @@ class Archive:
         self._footprint.add(group.user, -sum(map(weight_of, singles)))
         keys = tuple(each.key for each in singles)
         uploads = tuple((owner, bundle.digest) for each in singles for bundle, owner in each.uploads.items())
-        volume = Volume(group, tuple(contents), keys, uploads, stored, _compress(_encode(contents)))
+        packed = _compress(_encode(contents))
+        volume = Volume(group, tuple(contents), keys, uploads, stored, packed, None if singles else tally)
         self._outbox.put(volume.key, volume)
         self.shelve(volume)
         return volume
@@ -207,6 +211,13 @@ def rows_in(volume: Volume) -> Iterator[tuple[str, bytes]]:
     """The records that it stands for."""
     for member, rows in _open(volume).items():
         yield from rows.keyed(volume.group.job_id(member))
+
+
+def tally_of(volume: Volume) -> Tally:
+    tally = Tally()
+    for rows in _open(volume).values():
+        tally.count(_decode_record(rows.record or b""), +1)
+    return tally
 
 
 def _compress(rows: bytes) -> bytes:

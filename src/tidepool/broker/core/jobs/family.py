@@ -3,8 +3,9 @@
 import bisect
 from collections.abc import Iterable, Sequence
 
-from msgspec import Struct
+from msgspec import Struct, field
 
+from tidepool.broker.core.jobs.tally import Tally
 from tidepool.broker.core.placement.directory import Demand
 from tidepool.broker.core.schema import Submission, Table
 from tidepool.model.ids import Digest, JobId, UserName
@@ -16,6 +17,7 @@ from tidepool.model.views import EditRequest, ReleaseRequest
 _PLACES = MAX_ARRAY + 1  # for each submission; odd, so that single jobs' places spread over a hash table
 REST = MAX_ARRAY  # in the queue, the rest stand behind the tasks that have had a turn
 _RANK = 1 << 100  # beyond every place of one priority
+_PLACED = (JobState.QUEUED, JobState.RUNNING, JobState.RESTORING, JobState.FINISHING)
 _ONE_TASK = range(1)
 
 
@@ -88,6 +90,7 @@ class Volume(Struct, frozen=True, eq=False, gc=False):
     uploads: tuple[tuple[UserName, Digest], ...]  # that single jobs keep in the vault, with their owners
     stored_bytes: int
     rows: bytes  # compressed
+    tally: Tally | None = None  # of an array's jobs, unless 0.5.1 packed them
 
     @property
     def state(self) -> JobState:
@@ -96,6 +99,21 @@ class Volume(Struct, frozen=True, eq=False, gc=False):
     @property
     def key(self) -> str:
         return Table.VOLUME.key(self.group.job_id(self.members[0]))
+
+
+class Progress(Struct, gc=False):
+    """Of an array."""
+
+    tally: Tally = field(default_factory=Tally)
+    untallied: list[Volume] = []  # they have no tally of their own, and have not been opened
+    placed: dict[int, None] = {}  # the tasks that have a slot, or are being given one
+
+    def count(self, task: int, record: JobRecord, change: int) -> None:
+        self.tally.count(record, change)
+        if change < 0:
+            self.placed.pop(task, None)
+        elif record.campus and record.state in _PLACED and not record.awaits_turn:
+            self.placed[task] = None
 
 
 class Family(Struct, eq=False, gc=False):
@@ -112,10 +130,12 @@ class Family(Struct, eq=False, gc=False):
     awaited: JobId = ""  # the first of its parents that has yet to succeed
     active: int = 0  # jobs that have left the queue, and are neither held nor over
     stuck: int = 0  # records that are held, and not by their owner
+    progress: Progress | None = None
 
     @classmethod
     def of(cls, number: int, submission: Submission) -> "Family":
-        return cls(number, submission, _tasks_of(submission))
+        progress = None if submission.spec.array is None else Progress()
+        return cls(number, submission, _tasks_of(submission), progress=progress)
 
     @property
     def counts(self) -> dict[JobState, int]:

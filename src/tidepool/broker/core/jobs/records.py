@@ -356,6 +356,11 @@ class Jobs:
             family = self.families[str(group.array)]
             family.recorded[group.state] = family.recorded.get(group.state, 0) + len(members)
             family.stored_bytes += volume.stored_bytes
+            assert family.progress
+            if volume.tally:
+                family.progress.tally.add(volume.tally)
+            else:
+                family.progress.untallied.append(volume)
             return
         portfolio.numbers += members
         portfolio.keys.update(
@@ -393,6 +398,9 @@ class Jobs:
         ):
             family.records[task] = new  # a save or a repair, which is nearly every change
             self._count_bytes(family, stored_bytes(new) - stored_bytes(old))
+            if family.progress:
+                family.progress.count(task, old, -1)
+                family.progress.count(task, new, +1)
             return
         else:
             self._count_record(family, task, old, -1)
@@ -416,6 +424,8 @@ class Jobs:
         family.stuck += change * is_stuck(record)
         self._count_state(family, record.state, change)
         self._count_bytes(family, change * stored_bytes(record))
+        if family.progress:
+            family.progress.count(task, record, change)
         if campus := looked_after_by(record):
             if change > 0:
                 self.on_campus[campus][record.id] = family

@@ -1,12 +1,14 @@
 """A job's or an array's status, as its owner sees it."""
 
 from functools import cache
+from itertools import islice
 from math import ceil
 
 from msgspec.structs import replace
 
 from tidepool.broker.core.jobs.advice import FILES_MEANS_SNAPSHOTS, way_to_save
-from tidepool.broker.core.jobs.family import Family
+from tidepool.broker.core.jobs.archive import tally_of
+from tidepool.broker.core.jobs.family import Family, Progress
 from tidepool.broker.core.jobs.history import Histories
 from tidepool.broker.core.jobs.losses import losses_of
 from tidepool.broker.core.jobs.transitions import CANCELLED_BY_OWNER, HELD_BY_OWNER, dependency_failed
@@ -21,6 +23,8 @@ from tidepool.model.spec import EXIT, FILES, JobSpec, Resources
 from tidepool.model.units import format_duration
 from tidepool.model.views import HolderView, InstanceView, JobView, Source
 
+SAMPLED_JOBS = 64  # of an array's running ones, for its time left
+VOLUMES_A_REQUEST = 32  # that are opened for want of a tally
 MAY_LACK_OUTPUT = (
     "the brokers lost writes while it ran, and `logs` will say if any of its output went with them"
 )
@@ -64,6 +68,7 @@ class Viewer:
         self._waits = waits
         self._clock = clock
         self._top_priority = cache(waits.top_priority)
+        self._volumes_to_open = VOLUMES_A_REQUEST
         self._reasons: dict[Demand, tuple[str, str]] = {}
 
     def array(self, family: Family) -> JobView:
@@ -80,7 +85,7 @@ class Viewer:
             code, reason = own[0], f"{reason}; {own[1]}"
         elif family.rest_count and submission.held_for:
             code, reason = Reason.DEPENDENCY_FAILED, f"{reason}; {dependency_failed(submission.held_for)}"
-        return JobView(
+        view = JobView(
             str(family.number),
             submission.user,
             submission.spec.name,
@@ -98,6 +103,30 @@ class Viewer:
             max_memory=submission.spec.max_memory,
             max_disk=submission.spec.max_disk,
         )
+        return self._with_progress(view, family, family.progress) if family.progress else view
+
+    def _with_progress(self, view: JobView, family: Family, progress: Progress) -> JobView:
+        while progress.untallied and self._volumes_to_open:
+            progress.tally.add(tally_of(progress.untallied.pop()))
+            self._volumes_to_open -= 1
+        if progress.untallied:
+            return view
+        tally, slots = progress.tally, len(progress.placed)
+        sample = islice(progress.placed, 0, None, slots // SAMPLED_JOBS + 1) if tally.succeeded else ()
+        ran = [self._ran(each) for task in sample if isinstance(each := family.records[task], JobRecord)]
+        going = sum(family.counts.get(state, 0) for state in _PRECEDENCE[: _PRECEDENCE.index(JobState.HELD)])
+        return replace(
+            view,
+            peak_memory=tally.peak_memory or None,
+            peak_disk=tally.peak_disk or None,
+            seconds_left=tally.seconds_left(ran, slots, going - slots),
+        )
+
+    def _ran(self, record: JobRecord) -> float:
+        current = (
+            each for each in self._histories.of(record.id) if record.runner and each.epoch == record.epoch
+        )
+        return record.ran_seconds + sum(self._clock.wall - each.started_at for each in current)
 
     def job(self, family: Family, record: JobRecord) -> JobView:
         submission, saved = family.submission, record.saved
