@@ -111,6 +111,7 @@ class Leadership:
         return None
 
     inspect = tail
+    stamp = None
 
 
 @contextlib.contextmanager

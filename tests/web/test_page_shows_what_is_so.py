@@ -29,8 +29,8 @@ def test_a_jobs_texts_are_neither_joined_nor_reordered():
     tail = {"offset": 0, "data": b64encode(b"1\r2\r\n3").decode()}
     with serving(pool) as (address, _), opened() as page:
         page.route("**/tail?*", lambda route: route.fulfill(json=tail))
-        amend(page, "**/spec", command=["echo", "\u202ea", "12"])
-        amend(page, f"**/v1/jobs/{job}", holders=holders, row={"x": "1", "7": "2"}, columns=["x", "7"])
+        texts = {"command": ["echo", "\u202ea", "12"], "row": {"x": "1", "7": "2"}, "columns": ["x", "7"]}
+        amend(page, f"**/v1/jobs/{job}", holders=holders, **texts)
         sign_in(page, f"{address}#/jobs/{job}", token_of(pool.record(job).user))
         assert page.get_by_role("region", name="stdout").text_content() == "1\n2\n3"
         expect(page.locator(".command")).to_have_text("echo '\\u202ea' 12")

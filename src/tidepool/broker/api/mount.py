@@ -20,6 +20,7 @@ from tidepool.broker.api.requests import (
     change_id_of,
     linger_of,
     refuse_if_abandoned,
+    refuse_other_sites,
     stamp_shown,
     subject_of,
     withdrawal_shown,
@@ -54,6 +55,7 @@ def api_routes(
         handler, reading = HANDLERS[route], replace(route, request=READ_AS.get(route, route.request))
 
         async def handle(request: web.Request) -> web.Response:
+            refuse_other_sites(request)
             token = bearer_token(request)
             with throttle.admit(token, time.monotonic()):
                 who, subject, shown = acting_as(request), subject_of(request), stamp_shown(request)

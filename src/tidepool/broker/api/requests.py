@@ -37,6 +37,13 @@ def acting_as(request: web.Request) -> str | None:
     return None if name is None else user_name(unquote(name))
 
 
+def refuse_other_sites(request: web.Request) -> None:
+    """Another site has no token to send, and may not read an answer. This holds even if it came by one."""
+    site = request.headers.get("Sec-Fetch-Site", "unknown" if "Origin" in request.headers else "none")
+    if site not in ("same-origin", "none"):
+        raise TidepoolError(Code.FORBIDDEN, "A browser may ask this only from the pool's own page.")
+
+
 def stamp_shown(request: web.Request) -> Stamp | None:
     parts = re.fullmatch(STAMP_FORM, request.headers.get(STAMP_HEADER, ""))
     return Stamp(int(parts[1]), parts[2], parts[3]) if parts else None

@@ -10,7 +10,13 @@ import msgspec
 from aiohttp import web
 from msgspec import Struct
 
-from tidepool.broker.api.requests import UNREADABLE, acting_as, refusal_to_read, subject_of
+from tidepool.broker.api.requests import (
+    UNREADABLE,
+    acting_as,
+    refusal_to_read,
+    refuse_other_sites,
+    subject_of,
+)
 from tidepool.broker.vault.questions import Grant, ReadResults
 from tidepool.broker.vault.service import Vault
 from tidepool.files.bundle import Kind, Part, parse_manifest, read_part
@@ -137,6 +143,7 @@ class _Results:
             return await asyncio.to_thread(read_part, part, lambda _: blob)
 
     async def _open(self, request: web.Request) -> tuple[Grant, dict[bytes, Item]]:
+        refuse_other_sites(request)
         question = ReadResults(bearer_token(request), subject_of(request), acting_as(request))
         grant, _ = await self._vault(Vault.grant, question)
         if (bundle := grant.bundle) is None:

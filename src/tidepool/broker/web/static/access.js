@@ -1,18 +1,38 @@
 // For administrators: the audit log, and the tokens that exist.
 
 import { html } from "./dom.js";
-import { counted, moment } from "./format.js";
-import { address, badge, card, empty, heading, link, quiet, table, tabs, usersText } from "./parts.js";
+import { count, counted, moment, size, sum } from "./format.js";
+import { address, badge, card, empty, hasWords, heading, link, quiet, searchBox, table, tabs, usersText } from "./parts.js";
 
 const KINDS = { Users: "user", Groups: "group", Tokens: "token", Nodes: "node", Jobs: "job", Pool: "pool" };
+const SHOWN_USERS = 200;
 const SHOWN_TOKENS = 1000;
 
 export async function accessView({ get, subject, query }) {
   const parts = [
     ["Audit log", address("access"), !subject],
-    ["Tokens", address("access/tokens"), Boolean(subject)],
+    ["Users", address("access/users"), subject === "users"],
+    ["Tokens", address("access/tokens"), subject === "tokens"],
   ];
-  return [heading("Access", tabs("Parts", parts)), await (subject ? tokensCard(get) : auditCard(get, query))];
+  const part = subject === "users" ? usersCard : subject ? tokensCard : auditCard;
+  return [heading("Access", tabs("Parts", parts)), await part(get, query)];
+}
+
+async function usersCard(get, { search }) {
+  const users = (await get("users")).users.filter(({ name, group }) => hasWords(search, name, group));
+  const shown = users.slice(0, SHOWN_USERS);
+  const row = (each) => [
+    html("span", "wrapped", link(address("jobs", { user: each.name }), each.name), each.admin && [" ", badge("administrator", "plain")]),
+    usersText(each.group),
+    count(sum(Object.values(each.jobs))),
+    `${size(each.used)} of ${size(each.quota)}`,
+  ];
+  return card(
+    "Users",
+    quiet(shown.length < users.length && `the first ${shown.length} of `, counted(users.length, "user")),
+    searchBox("Name or group", search),
+    shown.length ? table(["User", "Group", ">Jobs", ">Storage"], shown.map(row), shown.map(({ name }) => name)) : empty("No user matches."),
+  );
 }
 
 async function auditCard(get, { action, about, after }) {

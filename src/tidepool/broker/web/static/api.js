@@ -1,7 +1,9 @@
 // The broker's JSON API. The token travels in a header, and is kept for this tab only.
 
 const KEY = "tidepool-token";
+const POSITION = "Tidepool-Position";
 const DEADLINE_MS = 10_000;
+const RETRY_MS = 500;
 
 let skewMs = 0;
 
@@ -34,24 +36,46 @@ export function queryString(parameters) {
   return given.length ? `?${new URLSearchParams(given)}` : "";
 }
 
-// An administrator may read as another `user`.
-export function reader(signal, user) {
-  const headers = { Authorization: `Bearer ${sessionStorage.getItem(KEY)}` };
+// An administrator may act as another `user`. No cookie is used, so no other site can make these requests.
+async function send(path, parameters, user, options, read) {
+  const headers = { Authorization: `Bearer ${sessionStorage.getItem(KEY)}`, ...options.headers };
   if (user) headers["Tidepool-User"] = encodeURIComponent(user);
-  return async (path, parameters = {}) => {
-    let response, body;
-    try {
-      response = await fetch(`/v1/${path}${queryString(parameters)}`, {
-        headers,
-        cache: "no-store",
-        signal: AbortSignal.any([signal, AbortSignal.timeout(DEADLINE_MS)]),
-      });
-      body = await response.json();
-    } catch {
-      throw new Refusal({ code: "unavailable", message: "The broker does not answer." });
-    }
+  let response, body;
+  try {
+    const url = `${path.startsWith("/") ? "" : "/v1/"}${path}${queryString(parameters)}`;
+    response = await fetch(url, { ...options, headers, cache: "no-store", credentials: "omit" });
     skewMs = Date.parse(response.headers.get("Date")) - Date.now() || skewMs;
-    if (!response.ok) throw new Refusal(body);
-    return body;
-  };
+    body = await (response.ok ? read(response) : response.json());
+  } catch {
+    throw new Refusal({ code: "unavailable", message: "The broker does not answer." });
+  }
+  if (!response.ok) throw Object.assign(new Refusal(body), { position: response.headers.get(POSITION) });
+  return body;
+}
+
+const json = (response) => response.json();
+
+export const reader = (signal, user) => (path, parameters = {}) =>
+  send(path, parameters, user, { signal: AbortSignal.any([signal, AbortSignal.timeout(DEADLINE_MS)]) }, json);
+
+export const download = (path, parameters, user) => send(path, parameters, user, {}, (response) => response.blob());
+
+// It has a name, so it takes effect once however often it is repeated, and never after a later one.
+export async function change(path, request, user) {
+  const name = crypto.randomUUID().replaceAll("-", "");
+  const headers = { "Content-Type": "application/json", "Tidepool-Change": `${name}/1` };
+  const giveUpAt = Date.now() + DEADLINE_MS;
+  for (;;) {
+    const options = { method: "POST", body: JSON.stringify(request), headers, signal: AbortSignal.timeout(DEADLINE_MS) };
+    try {
+      return await send(path, {}, user, options, json);
+    } catch (error) {
+      if (error.code !== "unavailable") throw error;
+      if (Date.now() > giveUpAt || error.position === "forgotten") {
+        throw new Refusal({ code: error.code, message: `${error.message} The change may or may not have been made.` });
+      }
+      if (error.position && error.position !== headers[POSITION]) headers[POSITION] = error.position;
+      else await new Promise((resolve) => setTimeout(resolve, RETRY_MS));
+    }
+  }
 }

@@ -1,11 +1,13 @@
 // Signs in, and keeps the view that the address names up to date.
 
 import { accessView } from "./access.js";
+import { carryOut } from "./actions.js";
 import { Refusal, reader, session, tokenIn } from "./api.js";
 import { html, patchChildren } from "./dom.js";
 import { jobView } from "./job.js";
 import { jobsView } from "./jobs.js";
 import { labView } from "./lab.js";
+import { address } from "./parts.js";
 import { poolView } from "./pool.js";
 import { usageView } from "./usage.js";
 
@@ -16,7 +18,10 @@ const PASSING = ["unavailable", "overloaded"];
 
 const element = (id) => document.getElementById(id);
 let current = new AbortController();
+const pressed = new Set();
 let paused = false;
+let refreshNow = () => {};
+let placeToRestore = null; // of the reader in this entry of the history, until its view has been drawn
 
 function place(hash = location.hash) {
   const [path, search] = hash.replace(/^#\/?/, "").split("?");
@@ -49,6 +54,8 @@ function followLink({ oldURL, newURL }) {
 function show(problem = "") {
   restart();
   element("main").style.minHeight = "";
+  placeToRestore = history.state ?? { top: 0 };
+  tell("");
   const signedIn = session.isOpen();
   element("sign-in").hidden = signedIn;
   element("sections").hidden = element("session").hidden = !signedIn;
@@ -72,7 +79,8 @@ async function follow({ view, tab, subject, query }, signal) {
   const visit = { get: reader(signal, query.user), subject, query, memory: {} };
   do {
     if (!paused && !document.hidden) await refresh(view, visit, signal);
-    await new Promise((resolve) => setTimeout(resolve, REFRESH_MS));
+    if (signal.aborted) return;
+    await new Promise((resolve) => setTimeout((refreshNow = resolve), REFRESH_MS));
   } while (!signal.aborted);
 }
 
@@ -85,11 +93,50 @@ async function refresh(view, visit, signal) {
     patchChildren(element("view"), html("div", {}, content));
     document.title = `${element("view").querySelector("h1").textContent} · Tidepool`;
     report("Live");
+    restorePlace();
   } catch (error) {
     if (!signal.aborted) explain(error);
   } finally {
     clearTimeout(late);
   }
+}
+
+function notePlace(link = history.state?.link) {
+  if (!placeToRestore) history.replaceState({ top: scrollY, link }, "");
+}
+
+function restorePlace() {
+  if (!placeToRestore) return;
+  const { top, link } = placeToRestore;
+  placeToRestore = null;
+  scrollTo(0, top);
+  [...element("view").querySelectorAll("a")].find((each) => each.hash === link)?.focus({ preventScroll: true });
+}
+
+async function press(button) {
+  if (pressed.has(button)) return;
+  pressed.add(button);
+  tell("Working…");
+  try {
+    tell(await carryOut(JSON.parse(button.dataset.order)));
+  } catch (error) {
+    if (!(error instanceof Refusal)) reportError(error);
+    tell(error.message);
+  } finally {
+    pressed.delete(button);
+    refreshNow();
+  }
+}
+
+function tell(outcome) {
+  element("outcome").hidden = !outcome;
+  element("outcome").textContent = outcome;
+}
+
+function search(words) {
+  const { query } = place();
+  const path = location.hash.replace(/^#\/?/, "").split("?")[0];
+  location.hash = address(path, { ...query, after: null, search: words.trim() || null });
 }
 
 function explain(error) {
@@ -140,6 +187,16 @@ element("sign-in").addEventListener("submit", (event) => {
 element("client-file").addEventListener("change", async ({ target: { files } }) => {
   if (files.length) signIn(await files[0].slice(0, MAX_CLIENT_FILE_BYTES).text());
 });
+element("view").addEventListener("click", ({ target }) => {
+  if (target.closest("a")) notePlace(target.closest("a").hash);
+  if (target.closest("button[data-order]")) press(target.closest("button"));
+});
+element("view").addEventListener("submit", (event) => {
+  event.preventDefault();
+  search(event.target.elements.words.value);
+});
+history.scrollRestoration = "manual"; // since a view is drawn only after the browser would have scrolled
+window.addEventListener("scrollend", () => notePlace());
 element("pause").addEventListener("click", () => setPaused(!paused));
 element("sign-out").addEventListener("click", () => signOut());
 window.addEventListener("hashchange", followLink);

@@ -55,11 +55,14 @@ function patch(shown, wanted) {
     if (wanted.data.startsWith(shown.data)) shown.appendData(wanted.data.slice(shown.length));
     else shown.data = wanted.data;
   } else {
+    if (shown.hasAttribute("value") && !wanted.hasAttribute("value")) shown.value = "";
     for (const name of shown.getAttributeNames()) {
       if (!wanted.hasAttribute(name)) shown.removeAttribute(name);
     }
     for (const { name, value } of wanted.attributes) {
-      if (shown.getAttribute(name) !== value) shown.setAttribute(name, value);
+      if (shown.getAttribute(name) === value) continue;
+      shown.setAttribute(name, value);
+      if (name === "value") shown.value = value; // a field that has been typed in ignores its attribute
     }
     patchChildren(shown, wanted);
   }

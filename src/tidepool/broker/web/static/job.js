@@ -1,10 +1,13 @@
 // One job with its timeline and output, or one array with its jobs.
 
+import { controls } from "./actions.js";
 import { html } from "./dom.js";
 import { count, counted, duration, moment, size } from "./format.js";
 import { jobList, rowText, stateTabs, unsavedBadge } from "./jobs.js";
+import { filesCard, processesCard } from "./live.js";
 import { outputCard } from "./output.js";
 import { address, badge, card, empty, figure, heading, link, quiet, stateBadge, usersText } from "./parts.js";
+import { resultsCard } from "./results.js";
 import { timelineCard } from "./timeline.js";
 
 const SHOWN_PARENTS = 20;
@@ -17,33 +20,63 @@ export async function jobView(visit) {
   memory.spec ??= await get(`${path}/spec`);
   const risk = job.counts && (await get("overview")).arrays?.[job.id];
   const top = [
-    heading(`${job.counts ? "Array" : "Job"} ${job.id}`, stateBadge(job.state), unsavedBadge(risk), quiet(usersText(job.name))),
-    html("p", "command", html("code", {}, memory.spec.command.map((word, at) => [at > 0 && " ", usersText(quoted(visible(word)))]))),
+    heading(`${job.counts ? "Array" : "Job"} ${job.id}`, stateBadge(job.state), unsavedBadge(risk), quiet(usersText(job.name)), controls(job, query.user)),
+    html("p", "command", html("code", {}, (job.command ?? filledIn(memory.spec.command, job.row)).map((word, at) => [at > 0 && " ", usersText(quoted(visible(word)))]))),
     job.row && html("p", "detail", quiet("Row "), rowText(job)),
+    jobLinks("Part of array", job.id.includes(".") ? [job.id.split(".")[0]] : [], query.user),
+    jobLinks("Run again as", job.reruns, query.user),
     memory.spec.campuses && html("p", "detail", quiet("Kept on "), memory.spec.campuses.join(", ")),
     parents(memory.spec, query.user),
   ];
   if (job.counts) {
     const reason = job.reason_code && html("p", "detail", usersText(job.reason));
-    return [top, reason, stateTabs(path, job.counts, query), await jobList(get, `${path}/tasks`, path, query)];
+    return [top, reason, arrayFacts(job), stateTabs(path, job.counts, query), await jobList(visit, path)];
   }
-  const [kept, history, output] = await Promise.all([
+  const orWhyNot = (title, wanted) =>
+    wanted.catch(async (error) => {
+      await get(path); // if the broker has just gone, this throws, and the page keeps what it shows
+      return card(title, null, empty(error.message));
+    });
+  const isSeen = job.processes != null;
+  const [kept, history, output, ...more] = await Promise.all([
     STOPPED.includes(job.state) && get(`${path}/checkpoints`).then(({ checkpoints }) => checkpoints[0]),
     get(`${path}/history`),
-    outputCard(visit, path, job).catch(async (error) => {
-      await get(path); // if the broker has just gone, this throws, and the page keeps what it shows
-      return card("Output", null, empty(error.message));
-    }),
+    orWhyNot("Output", outputCard(visit, path, job)),
+    isSeen && orWhyNot("Processes", processesCard(visit, path)),
+    isSeen && filesCard(visit, path),
+    (job.results || job.partial) && orWhyNot("Results", resultsCard(visit, path, job)),
   ]);
-  return [top, html("div", "stack", facts(job, history, kept), timelineCard(job, history), output)];
+  return [top, html("div", "stack", facts(job, history, kept), timelineCard(job, history), output, more)];
 }
 
 function parents({ after = [], job_data: data = [], excerpts = [] }, user) {
   const ids = [...new Set([...after, ...data, ...excerpts.map(({ job }) => job)])].filter(Boolean);
+  return jobLinks("Depends on", ids, user);
+}
+
+function jobLinks(label, ids, user) {
   const links = ids.slice(0, SHOWN_PARENTS).map((id, at) => [at > 0 && ", ", link(address(`jobs/${id}`, { user }), id)]);
   const rest = ids.length - links.length;
-  return ids.length > 0 && html("p", "detail", quiet("Depends on "), links, rest > 0 && ` and ${count(rest)} more`);
+  return ids.length > 0 && html("p", "detail", quiet(`${label} `), links, rest > 0 && ` and ${count(rest)} more`);
 }
+
+// For an administrator, who gets another's command only from its spec.
+const filledIn = (command, row) =>
+  command.map((word) => word.replace(/(?<![${])\{([^{}]+)\}/g, (whole, name) => (row && Object.hasOwn(row, name) ? row[name] : whole)));
+
+function arrayFacts({ needs, peak_memory: memory, peak_disk: disk, seconds_left: left }) {
+  const figures = [
+    left && figure("Time left", `about ${duration(left)}`, "by the jobs that have succeeded"),
+    memory && figure("Peak memory", size(memory), `of ${size(needs.memory)}, in any one job`),
+    disk && figure("Peak disk", size(disk), `of ${size(needs.disk)}, in any one job`),
+  ].filter(Boolean);
+  return figures.length > 0 && html("section", { class: "card summary", "data-key": "facts" }, html("dl", "figures small", figures));
+}
+
+const inUse = ({ needs, cores_in_use: cores, memory_in_use: memory, processes }) => [
+  figure("Cores in use", cores.toFixed(2), `of ${needs.cores}, by ${count(processes)} process${processes === 1 ? "" : "es"}`),
+  figure("Memory in use", size(memory), `of ${size(needs.memory)}`),
+];
 
 // These would reorder the rest of a script.
 const visible = (word) => word.replace(/\p{Bidi_Control}/gu, (mark) => `\\u${mark.charCodeAt(0).toString(16).padStart(4, "0")}`);
@@ -84,8 +117,8 @@ function copies({ state, holders, source, saved_checkpoint: saved }, kept) {
 
 function facts(job, history, kept) {
   const { needs, source, saved_checkpoint: saved, exit_code: code } = job;
-  const asOf = job.ended_at ? "" : ", as last saved";
-  const remarks = [...new Set([job.reason, job.warning])].filter(Boolean);
+  const asOf = job.ended_at || job.processes != null ? "" : ", as last saved";
+  const remarks = [...new Set([job.reason, job.warning, job.use_unknown])].filter(Boolean);
   return html(
     "section",
     "card",
@@ -98,6 +131,7 @@ function facts(job, history, kept) {
       code === null ? figure("Unsaved work", duration(job.at_risk_seconds)) : figure("Exit code", code),
       job.save_cost && saveCost(job.save_cost),
       job.losses && lost(job, history),
+      job.processes != null && inUse(job),
       figure("Needs", counted(needs.cores, "core"), `${size(needs.memory)} memory, ${size(needs.disk)} disk`),
       job.peak_memory && figure("Peak memory", size(job.peak_memory), `of ${size(needs.memory)}${asOf}`),
       job.peak_disk && figure("Peak disk", size(job.peak_disk), `of ${size(needs.disk)}${asOf}`),

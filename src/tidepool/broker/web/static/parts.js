@@ -28,14 +28,28 @@ export const usersText = (text) => text && html("bdi", {}, text);
 export const heading = (title, ...aside) => html("div", "heading", html("h1", {}, title), aside);
 
 export const card = (title, aside, ...body) =>
-  html("section", "card", html("div", "heading", html("h2", {}, title), aside), body);
+  html("section", { class: "card", "data-key": title }, html("div", "heading", html("h2", {}, title), aside), body);
 
 export const tabs = (label, choices) =>
   html(
     "nav",
-    { class: "tabs", "aria-label": label },
-    choices.map(([text, href, chosen]) => html("a", { href, "aria-current": chosen && "true" }, text)),
+    { class: "tabs", "aria-label": label, "data-key": label },
+    choices.map(([text, href, chosen]) => html("a", { href, "data-key": href, "aria-current": chosen && "true" }, text)),
   );
+
+export const searchBox = (label, words) =>
+  html(
+    "form",
+    { role: "search", class: "row search", "data-key": "search" },
+    html("input", { type: "search", name: "words", value: words, placeholder: label, "aria-label": label }),
+    html("button", {}, "Search"),
+  );
+
+// Whether the texts have each of the words, in any case.
+export function hasWords(words, ...texts) {
+  const all = texts.filter(Boolean).join(" ").toLowerCase();
+  return (words ?? "").toLowerCase().split(/\s+/).every((word) => all.includes(word));
+}
 
 export const figure = (label, value, detail) =>
   html("div", {}, html("dt", {}, label), html("dd", "value", value), html("dd", "quiet", detail));
