@@ -113,7 +113,9 @@ signal.signal(10, signal.SIG_IGN); os.kill(0, 10); os._exit(0)  # its helpers wo
 
 @pytest.mark.parametrize("flood", FLOODS)
 async def test_ignored_signals_that_other_threads_take_do_not_cut_a_write_short(start, flood):
-    job = await start(["python3", "-c", OPENING + AMONG_THREADS.format(flood=FLOODS[flood])])
+    job = await start(
+        ["python3", "-c", OPENING + AMONG_THREADS.format(flood=FLOODS[flood])], leftovers="kill"
+    )
     assert await output_of(job) == "0"
 
 

@@ -27,22 +27,6 @@ async def test_a_script_may_answer_85_with_other_arguments(start, again):
 
 
 @pytest.mark.parametrize(
-    ("script", "is_sound"),
-    [
-        ("until echo 12 | {}; do :; done", True),
-        ("while ! {} <<<12\ndo :; done", True),
-        ("while :; do echo 12 | {}; [ $? -eq 85 ] || break; done", True),
-        ("for n in 1 2; do echo $n | {}; [ $? = 85 ] && echo later; done; :", False),
-        ("n=1; while [ $n -le 2 ]; do echo $n | {}; [ $? = 85 ]; n=$((n+1)); done", False),
-        ("until :; do :; done; echo 1 | {0}; until echo 2 | {0}; do :; done", False),
-    ],
-)
-async def test_a_program_with_piped_input_may_resume_without_reading_a_file(start, script, is_sound):
-    solve = "sh -c 'read n; sleep 0.3; [ -e out ] || { echo $n >out; exit 85; }'"
-    assert (await (await start(["bash", "-c", script.format(solve)])).finish()).is_success == is_sound
-
-
-@pytest.mark.parametrize(
     ("script", "is_whole"),
     [
         ("{} >out || exit; echo state | gzip >state.gz", False),

@@ -125,7 +125,7 @@ async def test_whole_blocks_stream_through_a_pipe_while_the_job_is_frozen_again_
         "    short += os.write(into, data) < len(data) or len(os.read(zero, len(data))) < len(data)\n"
         "print(short)"
     )
-    job = await start(["python3", "-c", OPENING + source])
+    job = await start(["python3", "-c", OPENING + source], leftovers="kill")
     await job.reach_safe_point()
     await job.sandbox.resume()
     for _ in range(100):
@@ -143,7 +143,7 @@ async def test_a_job_with_a_debugger_in_it_can_be_frozen(start):
         "    libc.ptrace(0, 0, 0, 0)\n    while True: os.kill(os.getpid(), signal.SIGUSR1)\n"
         "for turn in range(50):\n    os.waitpid(child, 0); libc.ptrace(7, child, 0, 0); turn % 10 or offer()"
     )
-    job = await start(["python3", "-c", OPENING + source])
+    job = await start(["python3", "-c", OPENING + source], leftovers="kill")
     for _ in range(5):
         await job.reach_safe_point()
         await capture(job.sandbox)

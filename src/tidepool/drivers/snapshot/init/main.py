@@ -69,10 +69,11 @@ def start(
         os.execve(REAPER, ["reaper", str(pid)], {})
 
     awaited, executed = os.pipe()
-    os.waitpid(init.start(become_reaper, oom_score, fork), 0)
+    child = init.start(become_reaper, oom_score, fork)
     os.close(executed)
     with open(awaited, "rb", buffering=0) as told:
         pid = told.readall()
+    os.waitpid(child, 0)  # no sooner, or it could take the news of a stop from the shim's thread
     if not pid:
         raise OSError("its reaper did not start")
     return int(pid)
