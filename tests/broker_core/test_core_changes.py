@@ -305,22 +305,22 @@ def test_only_the_runners_tail_is_handed_over(pool, job):
 
 def test_only_the_latest_draft_or_the_checkpoint_after_it_can_be_saved(pool, job):
     first, second, third, fourth = (Checkpoint(1, number, "root") for number in (1, 2, 3, 4))
-    assert pool.change(job, site.Draft(second))
-    assert not pool.change(job, site.Draft(first))
-    assert not pool.change(job, site.Draft(second))
+    assert pool.change(job, site.Skip(second))
+    assert not pool.change(job, site.Skip(first))
+    assert not pool.change(job, site.Skip(second))
     assert [pool.record(job).has_outlived(each) for each in (first, second, third)] == [True, False, False]
     assert pool.status(job).saved_checkpoint == 0
     for refused in (first, replace(second, root="another"), fourth):
         assert pool.save(job, checkpoint=refused)
     assert not pool.save(job, checkpoint=second)
-    assert not pool.change(job, site.Draft(third))
+    assert not pool.change(job, site.Skip(third))
     assert not pool.save(job, checkpoint=fourth)
     assert pool.save(job, checkpoint=third)
 
 
 def test_a_takeover_ends_the_old_runners_draft(pool, job):
     draft = Checkpoint(1, 1, "root")
-    assert not pool.change(job, site.Draft(draft))
+    assert not pool.change(job, site.Skip(draft))
     assert not pool.claim(job, "north-a2")
     assert pool.record(job).has_outlived(draft)
     assert pool.save(job, checkpoint=draft)

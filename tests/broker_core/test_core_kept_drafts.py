@@ -22,7 +22,7 @@ def test_a_kept_draft_is_saved_only_if_no_disk_was_lost_since_its_output_was_sen
     receipt = SIGNER.segment(job, Stream.STDOUT, *heads, pool.core.storage.series)
     proposal = pool.proposal(job, receipts=(receipt,))
     before("draft")
-    assert not pool.change(job, site.Draft(proposal.checkpoint, 0.0, proposal))
+    assert not pool.change(job, site.Skip(proposal.checkpoint, 0.0, proposal))
     before("save")
     pool.change(job, site.Save(pool.record(job).draft_proposal or proposal, ("north-b1", "north-c1")))
     assert bool(pool.record(job).saved) == (lost_at == "receipt")

@@ -1,4 +1,4 @@
-"""`priority`, `max_running` and `edit`."""
+"""`priority`, `max_running`, `edit`, and growth up to `max_memory` and `max_disk`."""
 
 import random
 
@@ -8,9 +8,9 @@ from msgspec.structs import replace
 from tests.broker_core.harness import OFFER, Pool, build, commit, refused
 from tidepool.model import site_messages as site
 from tidepool.model.errors import Code
-from tidepool.model.job import Cause, JobState, ResourceUse
+from tidepool.model.job import Cause, Ending, JobState, Outcome, ResourceUse
 from tidepool.model.reasons import Reason
-from tidepool.model.spec import FEATURES, GIB
+from tidepool.model.spec import FEATURES, GIB, Resources
 from tidepool.model.views import EditRequest, ReleaseRequest, RerunRequest
 
 NORTH = [f"north-{lab}{number}" for lab in "abc" for number in "12"]
@@ -180,5 +180,50 @@ def test_an_edit_that_would_harm_a_job_changes_nothing():
 def test_a_host_that_would_ignore_a_new_size_is_named():
     pool = Pool()
     job = pool.running()
-    assert "north-a1, whose release" in refused(Code.CONFLICT, edit, pool, job, memory=3 * GIB)
-    assert edit(pool, job, time_limit=500) == 1
+    for change in ({"memory": 3 * GIB}, {"time_limit": 500}):
+        assert "north-a1, whose release" in refused(Code.CONFLICT, edit, pool, job, **change)
+    assert edit(pool, job, priority=1) == 1
+
+
+def outgrown(pool, job, used, cause=Cause.MEMORY_LIMIT):
+    pool.change(job, site.End(pool.record(job).epoch, Ending(Outcome(cause, used=used)), 7.0))
+    return pool.record(job)
+
+
+@pytest.mark.parametrize(
+    ("most", "used", "memory", "words"),
+    [
+        (20, 4, 6, ""),
+        (5, 4, 5, ""),
+        (20, 0, 3, ""),
+        (500, 90, 100, ""),
+        (None, 1, 2, ""),
+        (None, 3, 2, "release 1 --memory"),
+        (5, 6, 2, "past its max_memory of 5 GB"),
+        (500, 101, 2, "No host"),
+    ],
+)
+def test_a_job_that_outgrew_its_host_goes_on_with_more_or_is_held(most, used, memory, words):
+    pool = roomy()
+    pool.save(job := pool.running(max_memory=most and most * GIB))
+    record = outgrown(pool, job, used * GIB)
+    assert (record.state, round(record.needs.memory / GIB)) == ("held" if words else "restoring", memory)
+    assert words in record.reason and record.failures == 0
+
+
+def test_a_job_grows_only_as_far_as_its_spec_and_its_campuses_allow():
+    pool = roomy()
+    pool.report(
+        "south", "south-a1", offer=replace(OFFER, total=Resources(900 * GIB, 900 * GIB, 4), features=FEATURES)
+    )
+    job = pool.running(max_memory=500 * GIB, campuses=("north",))
+    assert pool.change(job, site.Grow(9, Resources(3 * GIB)))
+    assert not pool.change(job, site.Grow(1, Resources(3 * GIB, 99 * GIB, 9)))
+    assert pool.record(job).needs == Resources(3 * GIB)
+    assert outgrown(pool, job, 200 * GIB).state is JobState.HELD
+
+
+def test_growth_is_refused_where_it_cannot_happen():
+    assert "release that knows `max_disk`" in refused(Code.INVALID, Pool().submit, max_disk=9 * GIB)
+    assert "less than memory" in refused(Code.INVALID, roomy().submit, max_memory=GIB)
+    assert "A VM keeps" in refused(Code.INVALID, roomy().submit, runtime="vm", max_memory=9 * GIB)

@@ -40,7 +40,7 @@ def _count(text: str) -> int:
 def edit(jobs: tuple[str, ...], user: str | None, **changes: Any) -> None:
     """Change the limits or the turn of jobs or arrays that are not over.
 
-    No work is lost: a running job that no longer fits its host is saved and moved. A held one stays held.
+    A running job that no longer fits its host is saved and moved. A held one stays held.
     """
     if all(value is None for value in changes.values()):
         raise click.UsageError("Name what to change, as in --memory 4GB.")

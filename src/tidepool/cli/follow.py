@@ -99,6 +99,8 @@ def wait(job: str, timeout: float | None, fail_if_held: bool, as_json: bool) -> 
         print_json(view)
     else:
         note(headline(view))
+        if view.counts and view.has_held_jobs:
+            note(f"`tidepool status {view.id}` says why.")
     if view.state is not JobState.SUCCEEDED:
         sys.exit(EXIT_FAILED)
 

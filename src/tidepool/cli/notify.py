@@ -68,6 +68,6 @@ def _described(view: NotifyView) -> str:
             ("Domain", now.domain),
             ("Webhook", now.webhook),
             ("Waiting", f"{view.waiting:,}"),
-            *((f"Last {channel} failed", why) for channel, why in view.troubles.items()),
+            *(("Failing", f"{channel}: {why}") for channel, why in view.troubles.items()),
         ]
     )

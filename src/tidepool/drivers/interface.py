@@ -54,9 +54,12 @@ class Use:
     own_pids: Callable[[], list[int]] = list  # without the sandbox's
 
 
-@dataclass(frozen=True)
+@dataclass
 class Launch:
-    """One instance. Its paths belong under a folder that only the agent's user may enter."""
+    """One instance. Its paths belong under a folder that only the agent's user may enter.
+
+    The agent may change `limits` and `memory_room` while it runs, unless it is a VM.
+    """
 
     job: JobId
     task: int
@@ -79,6 +82,9 @@ class Launch:
     use: Use = field(default_factory=Use)
     looks: LookFolder = field(default_factory=LookFolder)
     memory_room: int = 0  # if the directory is in memory, the most that it and the job may take together
+    # Asked on any thread when it has passed its memory or disk. If so, it runs on, and the agent sees to it.
+    is_spared: Callable[[Outcome], bool] = lambda outcome: False
+    leeway: int = 0  # the memory beyond its limit that a cgroup leaves it, so that it can be spared
     gives_way: bool = True  # it runs at the lowest priority, as a guest on someone's machine must
     may_print: Callable[[], bool] = lambda: True  # asked on any thread. If not, its pipes fill and it waits.
     on_last_work: Callable[[], object] = int  # the command has ended, or what it left has worked since

@@ -12,7 +12,7 @@ from tidepool.model.fleet import Offer, Peer, Room
 from tidepool.model.ids import Address, Digest, HostName, JobId, RunId, Ticket
 from tidepool.model.job import Checkpoint, CommittedSave, Ending, JobRecord, Proposal, Stamp, Stream
 from tidepool.model.live import Question
-from tidepool.model.spec import JobSpec, Origin
+from tidepool.model.spec import JobSpec, Origin, Resources
 
 BUSY_BEAT_SECONDS = 1.0  # for a host with an instance or a copy
 IDLE_BEAT_SECONDS = 4.0
@@ -63,6 +63,7 @@ class InstanceReport(Struct, frozen=True):
     stopped_seconds: float = 0.0  # since `ran_seconds` came to a stand
     cramped_captures: int = 0  # snapshots that found no room. A host of 0.5.0 counts none.
     awaited: str = ""  # names the processes that have outlived its command
+    grown: Resources | None = None  # what its host has raised its limits to, until its record has that
 
 
 class Holding(Message, frozen=True):

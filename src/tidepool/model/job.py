@@ -143,6 +143,7 @@ class Outcome(Struct, frozen=True):
     footprint: int = 0  # for its record, if its directory is to move into memory or has outgrown it
     own_code: int | None = None  # the job's, if its `success_codes` have turned that into `exit_code` 0 or 1
     detail_code: str = ""  # see `HostReason`, and `of_leftovers`
+    used: int = 0  # of the memory or disk whose limit it passed, if that was measured
 
     @staticmethod
     def of_leftovers(code: int, note: str) -> "Outcome":

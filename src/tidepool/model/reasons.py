@@ -36,6 +36,7 @@ class Reason(StrEnum):
     SAVES_SLOWED = "saves_slowed"
     SAVE_WAITS_FOR_LINK = "save_waits_for_link"
     SAVING_BEFORE_HOLD = "saving_before_hold"
+    RESIZED = "resized"  # how an instance ended, that an edit made too large for its host
     WAITING_FOR_PROCESSES = "waiting_for_processes"  # that have outlived its command
 
     # Failed
@@ -61,6 +62,9 @@ class Reason(StrEnum):
     POOL_ERROR = "pool_error"
     HELD_BY_OWNER = "held_by_owner"
     CANCELLED_BY_OWNER = "cancelled_by_owner"
+
+
+NO_HOLDERS = (Reason.NO_SECOND_LAB, Reason.TOO_LARGE_TO_RESTORE, Reason.PEERS_UNREACHABLE)
 
 
 class HostReason(StrEnum):

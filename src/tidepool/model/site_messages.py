@@ -93,13 +93,22 @@ class Exported(Message, frozen=True):
     for_good: bool = False
 
 
+class Grow(Message, frozen=True):
+    """The runner's host has given it more memory or disk. It is sent only for a spec that allows that."""
+
+    epoch: int
+    needs: Resources
+
+
 class SaveAnswer(Message, frozen=True):
     """To the record's `SaveRequest`."""
 
     is_saved: bool
 
 
-Action: TypeAlias = Save | Skip | Claim | SetHolders | Note | End | Hold | HandBack | Exported | SaveAnswer
+Action: TypeAlias = (
+    Save | Skip | Claim | SetHolders | Note | End | Hold | HandBack | Exported | SaveAnswer | Grow
+)
 
 
 class Change(Message, frozen=True):

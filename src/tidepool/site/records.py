@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from tidepool.model.host_messages import Ask, Holding, News, Phase
 from tidepool.model.job import FINAL_STATES, Cause, JobRecord, JobState
+from tidepool.model.reasons import NO_HOLDERS
 from tidepool.model.site_messages import JobNews
 from tidepool.site.fleet import Host, is_empty
 from tidepool.site.job import Job
@@ -191,8 +192,14 @@ class Records:
                 state.forward(host, holding)
 
 
+def _for_runners(record: JobRecord) -> object:
+    return record.needs, record.time_limit, record.reason_code in NO_HOLDERS
+
+
 def _concerns(holding: Holding, old: JobRecord, new: JobRecord) -> bool:
     if new.state in FINAL_STATES and (new.is_settled or old.state is not new.state):
+        return True
+    if holding.instance and _for_runners(old) != _for_runners(new):
         return True
     kept = (*holding.copies, *holding.in_memory)
     if _for_hosts(old) != _for_hosts(new):

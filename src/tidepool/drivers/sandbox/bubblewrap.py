@@ -13,6 +13,7 @@ from tidepool.drivers.interface import Launch
 from tidepool.drivers.sandbox import container, looks, machine, own_files, stage
 from tidepool.drivers.sandbox.init import work
 from tidepool.drivers.sandbox.software_links import lay_links, link_options
+from tidepool.model.growth import ceiling
 from tidepool.model.job_paths import (
     BACKGROUND_PATH,
     DATA,
@@ -25,7 +26,7 @@ from tidepool.model.job_paths import (
     TMP,
     WORK,
 )
-from tidepool.model.spec import JobSpec
+from tidepool.model.spec import JobSpec, Resources
 from tidepool.model.workdirs import KEPT_IN_VAR
 
 PYTHON = "/usr/bin/python3"
@@ -106,7 +107,7 @@ def environment(launch: Launch) -> dict[str, str]:
     }
     if launch.spec.workdir:
         fixed[work.VARIABLE] = launch.spec.workdir
-    return defaults | machine.environment(launch.limits, own) | fixed
+    return defaults | machine.environment(_size_seen(launch), own) | fixed
 
 
 def _path_start(launch: Launch) -> str:
@@ -250,9 +251,14 @@ def _as_job_user(devices: tuple[Path, ...]) -> list[str]:
     return [f"--setuid={JOB_USER}", f"--setgid={JOB_USER}"]
 
 
+def _size_seen(launch: Launch) -> Resources:
+    """As large as it may grow, or a program that sizes itself to the machine never would."""
+    return ceiling(launch.limits, launch.spec)
+
+
 def confinement(launch: Launch) -> tuple[int, ...]:
     """For process 1's `main`: the most processes, memory and disk, the job's oom_score_adj, and its nice."""
-    limits = launch.limits
+    limits = _size_seen(launch)
     return MAX_PROCESSES, limits.memory, limits.disk, _oom_score(launch), NICE_RANGE * launch.gives_way
 
 
@@ -283,7 +289,7 @@ def _small_files(launch: Launch, host_name: str) -> dict[str, bytes]:
             f"{package}/__init__.py": own_files.OPEN_PACKAGE,
             f"{package}/guest.py": own_files.read("tidepool", "guest.py"),
         }
-        | {path: text.encode() for path, text in machine.files(launch.limits).items()}
+        | {path: text.encode() for path, text in machine.files(_size_seen(launch)).items()}
     )
 
 

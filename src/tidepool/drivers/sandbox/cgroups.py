@@ -15,6 +15,8 @@ import secrets
 from contextlib import suppress
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from tidepool.drivers.sandbox.bubblewrap import MAX_PROCESSES
 from tidepool.model.job import Cause, Outcome
 from tidepool.model.spec import Resources
@@ -74,7 +76,10 @@ class JobCgroup:
     def __init__(self, jobs: Path, limits: Resources) -> None:
         self.path = jobs / secrets.token_hex(8)
         self._limits = limits
-        self._most_bytes = limits.memory + limits.memory // HEADROOM_FRACTION + HEADROOM_BYTES
+
+    @property
+    def _most_bytes(self) -> int:
+        return self._limits.memory + self._limits.memory // HEADROOM_FRACTION + HEADROOM_BYTES
 
     def make(self) -> None:
         self.path.mkdir()
@@ -88,6 +93,12 @@ class JobCgroup:
             settings["memory.swap.max"] = 0
         for name, value in settings.items():
             (self.path / name).write_text(str(value))
+
+    def resize(self, memory: int) -> None:
+        """It only grows. A lower limit would kill the job before sampling could have it saved."""
+        if memory > self._limits.memory:
+            self._limits = replace(self._limits, memory=memory)
+            self.allow_more(0)
 
     def allow_more(self, size: int) -> None:
         """Bytes that are not the job's, until the next call."""
@@ -105,7 +116,7 @@ class JobCgroup:
             return None
         if counts["oom"] == "0":
             return Outcome(Cause.LOST, detail="the host ran out of memory")
-        detail = f"used more memory than its limit of {self._limits.memory >> 20} MB"
+        detail = f"the kernel stopped it at {self._most_bytes >> 20} MB"
         return Outcome(Cause.MEMORY_LIMIT, detail=detail)
 
     def remove(self) -> None:

@@ -15,7 +15,7 @@ from tidepool.drivers.sandbox.channels import Channels
 from tidepool.drivers.sandbox.container import BadImage
 from tidepool.drivers.sandbox.emptied_logs import Logs
 from tidepool.drivers.sandbox.guards import usage
-from tidepool.drivers.sandbox.guards.watch import Watch
+from tidepool.drivers.sandbox.guards.watch import Watch, memory_for_cgroup
 from tidepool.drivers.sandbox.run import Run
 from tidepool.model.job import Cause, Outcome
 from tidepool.model.spec import CHECKPOINT_EXIT_CODE
@@ -72,8 +72,8 @@ class Life(ABC, Generic[R]):
     def _set_up(self) -> None:
         bubblewrap.prepare(self._launch)
         if jobs := cgroups.claimed():
-            limits, room = self._launch.limits, self._launch.memory_room
-            self._cgroup = cgroups.JobCgroup(jobs, replace(limits, memory=max(limits.memory, room)))
+            limits = replace(self._launch.limits, memory=memory_for_cgroup(self._launch))
+            self._cgroup = cgroups.JobCgroup(jobs, limits)
             self._cgroup.make()
         self._limits = Watch(self._bwrap, self._launch, self._cgroup)
         use = self._launch.use

@@ -10,6 +10,7 @@ from msgspec import Struct
 from tidepool.model.host_messages import Holding, Prepare, Transfer, TransferFailed, Vitals
 from tidepool.model.ids import JobId, Ticket
 from tidepool.model.job import Checkpoint, Outcome, Output
+from tidepool.model.spec import Resources
 
 
 class InstanceEffect(Struct, frozen=True):
@@ -22,6 +23,7 @@ class MakeCandidate(InstanceEffect, frozen=True):
 
     order: Prepare
     memory_room: int = 0  # if set, the directory goes in memory, and may take that much together with the job
+    lent_memory: int = 0  # by the whole host
 
 
 class Start(InstanceEffect, frozen=True):
@@ -58,6 +60,7 @@ class Capture(InstanceEffect, frozen=True):
     ran_seconds: float
     end: Outcome | None = None
     draft: Checkpoint | None = None  # that a peer has; then only what has changed since need be held
+    stays_stopped: bool = False  # the job then waits for `Continue` or `Kill`
 
 
 class UploadEnd(InstanceEffect, frozen=True):
@@ -66,6 +69,13 @@ class UploadEnd(InstanceEffect, frozen=True):
     epoch: int
     outcome: Outcome
     committed: Output
+
+
+class Resize(InstanceEffect, frozen=True):
+    """Hold the running job to these limits from now on."""
+
+    needs: Resources
+    memory_room: int
 
 
 class Kill(InstanceEffect, frozen=True):
@@ -120,7 +130,7 @@ class PersistCopy(Struct, frozen=True):
 
 Report: TypeAlias = Holding | Vitals | TransferFailed  # for the controller; dropped while there is none
 InstanceWork: TypeAlias = (
-    MakeCandidate | Start | SetDue | Continue | UploadOutput | Capture | UploadEnd | Kill | Remove
+    MakeCandidate | Start | SetDue | Continue | UploadOutput | Capture | UploadEnd | Resize | Kill | Remove
 )
 CopyWork: TypeAlias = SendCopy | ReceiveCopy | SetRate | CancelTransfer | DropCopy | VerifyCopy
 Effect: TypeAlias = Report | InstanceWork | CopyWork | PersistCopy

@@ -69,6 +69,13 @@ class RewritesMuch(InstanceEvent, frozen=True):
     footprint: int  # of the job and the directory together
 
 
+class PassedLimit(InstanceEvent, frozen=True):
+    """It uses more memory or disk than it has, and still runs. This is repeated while that lasts."""
+
+    outcome: Outcome
+    use: ResourceUse | None = None
+
+
 class MemoryUnused(InstanceEvent, frozen=True):
     """So much of the memory that it was promised can be borrowed, until the next such event."""
 
@@ -218,6 +225,7 @@ Progress: TypeAlias = (
     | WentOn
     | Awaits
     | RewritesMuch
+    | PassedLimit
     | MemoryUnused
     | DiskUsed
     | Restoring

@@ -102,7 +102,14 @@ class Share:
             self._free_draft(instance, self.record)
             instance.advance(self.record, now)
             trouble = instance.trouble, instance.cramped_captures
-            state = (instance.ticket, instance.phase, instance.epoch, instance.offered, trouble)
+            state = (
+                instance.ticket,
+                instance.phase,
+                instance.epoch,
+                instance.offered,
+                trouble,
+                instance.grown,
+            )
         if state != self._reported_instance:
             self._reported_instance = state
             self.must_report = True

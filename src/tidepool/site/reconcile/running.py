@@ -1,10 +1,11 @@
 """The run of a job that has a runner: healthy, moving, ended, or gone silent."""
 
+from tidepool.model.growth import grown_to
 from tidepool.model.host_messages import Ask, InstanceReport, Phase
 from tidepool.model.job import Cause, Ending, JobState, Placement
 from tidepool.model.platforms import ANYWHERE, Platform
 from tidepool.model.reasons import Reason
-from tidepool.model.site_messages import End, Note, SaveAnswer
+from tidepool.model.site_messages import End, Grow, Note, SaveAnswer
 from tidepool.site.fleet import Host
 from tidepool.site.job import Asked, Job, RunPhase
 from tidepool.site.links.results import Results
@@ -53,7 +54,10 @@ class Running:
         if runner.in_touch and instance and not ending:
             if job.spec.snapshots and instance.phase is not Phase.FINISHING:
                 job.run.platform = _platform_of_next_save(job, placement, runner)
-            if asked and requests.is_met(job, asked):
+            needs = instance.grown and grown_to(job.record.needs, job.spec, instance.grown)
+            if needs and needs != job.record.needs:
+                self._state.change(job, Grow(placement.epoch, needs))
+            elif asked and requests.is_met(job, asked):
                 self._state.change(job, SaveAnswer(is_saved=True))
             elif asked and self._gives_up(job, asked, runner, instance):
                 self._state.change(job, SaveAnswer(is_saved=False))

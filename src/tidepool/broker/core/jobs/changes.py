@@ -10,6 +10,7 @@ from tidepool.broker.core.jobs.endings import Verdict
 from tidepool.broker.core.jobs.exports import Exports
 from tidepool.broker.core.jobs.family import stored_bytes
 from tidepool.broker.core.jobs.history import Histories
+from tidepool.broker.core.jobs.outgrowing import room_to_go_on
 from tidepool.broker.core.jobs.records import Jobs, looked_after_by
 from tidepool.broker.core.outbox import Outbox
 from tidepool.broker.core.placement.directory import Directory
@@ -19,7 +20,8 @@ from tidepool.broker.core.settings import Clock
 from tidepool.broker.signer import Signer, is_of_series
 from tidepool.model.campuses import allows
 from tidepool.model.fleet import HostInfo, bound_platform
-from tidepool.model.ids import CampusName, HostName, task_of
+from tidepool.model.growth import grown_to
+from tidepool.model.ids import CampusName, HostName, submission_of, task_of
 from tidepool.model.job import (
     FINAL_STATES,
     Cause,
@@ -44,6 +46,7 @@ from tidepool.model.site_messages import (
     Claim,
     End,
     Exported,
+    Grow,
     HandBack,
     Hold,
     JobNews,
@@ -53,7 +56,7 @@ from tidepool.model.site_messages import (
     SetHolders,
     Skip,
 )
-from tidepool.model.spec import JobSpec
+from tidepool.model.spec import JobSpec, Resources
 
 MAX_HOLDERS = 64
 MAX_CODE = 64
@@ -142,6 +145,10 @@ class Changes:
                 if record.export is None:
                     raise RefusedError("no export is wanted")
                 return self._exports.take(record, action)
+            case Grow():
+                _runner_of(record, action.epoch)
+                needs = grown_to(record.needs, spec, action.needs)
+                return replace(record, version=record.version + 1, needs=needs)
             case SaveAnswer():
                 if record.pending_save is None:
                     raise RefusedError("no save is wanted")
@@ -282,7 +289,10 @@ class Changes:
             use = replace(use, cpu_seconds=0.0)  # the work since its save will be done again
         record = replace(record, use=_use_with(record, use))
         if verdict is Verdict.HOLD:
-            return _held_for(record, outcome)
+            room = self._room_to_go_on(record, spec, outcome)
+            if isinstance(room, str):
+                return _held_for(record, outcome, room)
+            record = replace(record, needs=room)
         if verdict in (Verdict.SUCCEED, Verdict.FAIL):
             self._host(host)
             if self._results_pass_quota(record, end.ending):
@@ -314,6 +324,12 @@ class Changes:
             again = replace(again, faults_until=endings.seconds_to_get_past(end, record))
             return replace(again, faults=faults[-MAX_FAULTS_KEPT:], failed_starts=starts[-MAX_FAULTS_KEPT:])
         return again
+
+    def _room_to_go_on(self, record: JobRecord, spec: JobSpec, outcome: Outcome) -> Resources | str:
+        demand = self._jobs.numbered(int(submission_of(record.id))).demand(record.needs)
+        platform = bound_platform(record, spec)
+        offers = (offer for offer in self._directory.offers_on(spec.campuses) if not offer.lacks(platform))
+        return room_to_go_on(outcome, spec, demand, offers)
 
     def _results_pass_quota(self, record: JobRecord, ending: Ending) -> bool:
         """The vault had room for them, but another job's end may have taken it since."""
@@ -428,8 +444,9 @@ def _use_with(record: JobRecord, reported: ResourceUse | None) -> ResourceUse | 
     return (record.use or ResourceUse()).joined(reported) if reported else record.use
 
 
-def _held_for(record: JobRecord, outcome: Outcome) -> JobRecord:
-    reason = f"{endings.describe(outcome, record).rstrip('.')}. {endings.remedy(outcome, record)}"
+def _held_for(record: JobRecord, outcome: Outcome, more: str = "") -> JobRecord:
+    words = f"{endings.describe(outcome, record).rstrip('.')}.", more, endings.remedy(outcome, record)
+    reason = " ".join(filter(None, words))
     return transitions.held(record, reason, code=outcome.cause)
 
 

@@ -101,6 +101,8 @@ class Editor:
         sizes: set[Resources] = set()
         for record in records:
             needs, time_limit = edited(record.needs, record.time_limit, request)
+            if (needs, time_limit) != (record.needs, record.time_limit):
+                self._require_heeded(record)
             if needs != record.needs:
                 sizes.add(needs)
                 self._check_size(record, needs)
@@ -117,12 +119,14 @@ class Editor:
         ):
             if new < min(old, peak):
                 raise _conflict(f"{record.id} has already used {format_size(peak)} of {what}")
+
+    def _require_heeded(self, record: JobRecord) -> None:
         for placement in filter(None, (record.runner, record.trial)):
             offer = self._directory.lines[placement.host].offer
             if offer and RESIZING not in offer.features:
                 raise _conflict(
-                    f"{record.id} runs on {placement.host}, whose release cannot resize a running job. "
-                    "Hold it, edit it and release it"
+                    f"{record.id} runs on {placement.host}, whose release cannot change a running job's "
+                    "limits. Hold it, edit it and release it"
                 )
 
     def _ran(self, record: JobRecord) -> float:

@@ -5,6 +5,7 @@ from enum import Enum, auto
 
 from tidepool.model.ids import HostName
 from tidepool.model.job import Cause, JobRecord, Outcome
+from tidepool.model.reasons import Reason
 from tidepool.model.site_messages import End
 from tidepool.model.units import format_duration, format_size
 
@@ -98,6 +99,8 @@ def _words(outcome: Outcome, record: JobRecord) -> str:
             return "was killed"
         case Cause.CANNOT_START:
             return "could not start"
+        case Cause.LOST if outcome.detail_code == Reason.RESIZED:
+            return "was moved"
         case Cause.LOST if outcome.signal_after or outcome.footprint:
             return "was started again"
         case Cause.LOST:

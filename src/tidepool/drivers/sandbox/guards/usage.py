@@ -55,7 +55,7 @@ def check_memory(pids: list[int], launch: Launch) -> Outcome | None:
         if used <= limit:
             return None
     detail = f"used {used // MIB} MB of memory, over its limit of {limit // MIB} MB"
-    return Outcome(Cause.MEMORY_LIMIT, detail=detail)
+    return Outcome(Cause.MEMORY_LIMIT, detail=detail, used=max(used, launch.limits.memory + 1))
 
 
 def note_peaks(pids: list[int], launch: Launch) -> None:
@@ -144,9 +144,8 @@ def disk_used(launch: Launch) -> int:
 
 
 def over_disk_limit(used: int, limit: int) -> Outcome:
-    return Outcome(
-        Cause.DISK_LIMIT, detail=f"used {used // MIB} MB of disk, over its limit of {limit // MIB} MB"
-    )
+    detail = f"used {used // MIB} MB of disk, over its limit of {limit // MIB} MB"
+    return Outcome(Cause.DISK_LIMIT, detail=detail, used=used)
 
 
 def _system_v(init: int) -> tuple[int, int]:

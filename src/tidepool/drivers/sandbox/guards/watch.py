@@ -27,6 +27,10 @@ FROZEN = Outcome(Cause.LOST, detail="the host froze it, which may have cut a sys
 DISK_ERROR = Outcome(Cause.LOST, detail="the host's disk refused a read or a write")
 
 
+def memory_for_cgroup(launch: Launch) -> int:
+    return max(launch.limits.memory, launch.memory_room) + launch.leeway
+
+
 class Watch:
     def __init__(self, bwrap: str, launch: Launch, cgroup: JobCgroup | None) -> None:
         self.gap = SHORTEST_GAP_SECONDS  # until the next `check`
@@ -54,11 +58,14 @@ class Watch:
         launch = self._launch
         if launch.looks.has_strays():
             return Outcome(Cause.TOO_LARGE, detail=f"it made files in {bubblewrap.LOOKS}")
+        if self._cgroup:
+            self._cgroup.resize(memory_for_cgroup(launch))
         if (verdict := usage.check_memory(pids, launch)) and launch.memory_room:
             self._next_disk_check = 0.0  # the excess may be a mapped file that has grown
             verdict = self._check_disk(pids) or usage.check_memory(pids, launch)
-        verdict = verdict or self._check_disk(pids)
+        verdicts = verdict, self._check_disk(pids)
         usage.note_peaks(pids, launch)
+        verdict = next((x for x in verdicts if x and not (x.used and launch.is_spared(x))), None)
         usage.note_cpu(pids, launch.use)
         if not launch.memory_room:
             launch.use.written = usage.written(pids)
@@ -83,7 +90,7 @@ class Watch:
         """Short enough that the job is found over its limit before the host runs out, or a killer acts."""
         gap = min(self._age() * GAP_OF_AGE, LONGEST_GAP_SECONDS)
         self._unhurried_at, self._available = self._age() + gap, host_memory.available()
-        if not self._cgroup:
+        if not self._cgroup or self._launch.spec.max_memory:
             gap = min(gap, host_memory.seconds_to_fill(self._available, self._launch.limits.cores))
         if self._age() >= self._next_search:
             self._killer, self._next_search = host_memory.find_killer(), self._age() + SEARCH_SECONDS

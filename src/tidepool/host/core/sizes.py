@@ -1,0 +1,70 @@
+"""Keeps a running instance's memory and disk in step with its record and with what it uses.
+
+The host gives a growing job more at once, whether or not a controller is listening, and the record follows.
+"""
+
+from tidepool.host.core.capacity import Capacity
+from tidepool.host.core.effects import Effect, Resize
+from tidepool.host.core.instance import Instance
+from tidepool.host.core.residence import most_room
+from tidepool.model.growth import NOTHING, ceiling, larger, next_size, size_passed, sized
+from tidepool.model.host_messages import Phase
+from tidepool.model.job import JobRecord, Outcome
+from tidepool.model.spec import VM, Resources
+
+LEAST_STEP = 1.1  # times what it uses. With less room than that, it would soon have to move anyway.
+
+
+class Sizes:
+    def __init__(self, capacity: Capacity, effects: list[Effect], shared_memory: int) -> None:
+        self._capacity = capacity
+        self._effects = effects
+        self._shared_memory = shared_memory
+
+    def follow(self, instance: Instance, record: JobRecord) -> None:
+        """An edit may have changed the record's size. A job that no longer fits is saved and moves."""
+        if instance.grown.within(record.needs):
+            instance.grown = NOTHING
+        if instance.phase is Phase.RUNNING and not instance.last_save:
+            wanted = larger(record.needs, instance.grown)
+            instance.move_for_room(wanted != instance.needs and not self._resize(instance, wanted))
+
+    def passed(self, instance: Instance, outcome: Outcome, now: float) -> None:
+        """The job uses more than its limit, and still runs."""
+        size, used, needs = size_passed(outcome), outcome.used, instance.needs
+        if instance.phase is not Phase.RUNNING or instance.stays_stopped:
+            return
+        if used <= getattr(needs, size):  # it was measured just before it was resized
+            return
+        most = getattr(ceiling(needs, instance.spec), size)
+        if used <= most and not instance.last_save:
+            for amount in (next_size(used, most), next_size(used, most, LEAST_STEP)):
+                if self._resize(instance, sized(needs, size, amount)):
+                    instance.grown = sized(instance.grown, size, amount)
+                    return
+        # A snapshot stops it within moments. A job that saves itself goes on, perhaps for minutes.
+        spare = self._capacity.lent if instance.spec.snapshots else self._capacity.room().free
+        if size == "memory" and used - needs.memory > max(spare.memory, needs.memory // 4):
+            instance.abandon(outcome, now)
+        else:
+            instance.stop_once_saved(outcome, now, is_past_most=used > most)
+
+    def _resize(self, instance: Instance, wanted: Resources) -> bool:
+        """False if there is no room here. A VM's drive is made when it starts."""
+        needs, room = instance.needs, instance.memory_room
+        more_memory, more_disk = wanted.memory - needs.memory, wanted.disk - needs.disk
+        if room and room >= most_room(needs, instance.spec):  # all of its `disk` is in memory
+            more_memory += more_disk
+        if instance.spec.runtime == VM or more_memory > max(self._capacity.room().free.memory, 0):
+            return False
+        if more_disk > 0 and not self._has_disk(instance, wanted, more_disk):
+            return False
+        instance.needs, instance.memory_room = wanted, room and room + more_memory
+        self._effects.append(Resize(instance.job, instance.ticket, wanted, instance.memory_room))
+        return True
+
+    def _has_disk(self, instance: Instance, wanted: Resources, more: int) -> bool:
+        capacity = self._capacity
+        if instance.memory_room and capacity.directories_in_memory + more > self._shared_memory:
+            return False
+        return more <= capacity.spare_bytes and capacity.can_back(wanted, instance.unused_disk)

@@ -1,0 +1,50 @@
+"""Carries a running job's excesses to the core, and the core's new limits to its sandbox."""
+
+import asyncio
+
+from msgspec.structs import replace
+
+from tidepool.drivers.interface import Launch
+from tidepool.host.core import events
+from tidepool.host.instance.residence import unless_outgrown
+from tidepool.host.instance.workplace import Workplace
+from tidepool.model.job import Outcome
+from tidepool.model.spec import Resources
+
+LEEWAY = 0.5  # of its memory, which a job may take beyond it until sampling notices and it is saved
+
+
+class Limits:
+    def __init__(self, place: Workplace) -> None:
+        self.lent_memory = 0
+        self._place = place
+        self._launch: Launch | None = None
+
+    def govern(self, launch: Launch) -> None:
+        """Call it before the sandbox starts."""
+        place, loop = self._place, asyncio.get_running_loop()
+
+        def is_spared(outcome: Outcome) -> bool:
+            if launch.use.memory <= launch.limits.memory and unless_outgrown(place, outcome) != outcome:
+                return False  # it is the directory that lacks memory
+            loop.call_soon_threadsafe(
+                place.services.tell, events.PassedLimit(place.job, place.ticket, outcome, place.used())
+            )
+            return True
+
+        self._launch, launch.is_spared = launch, is_spared
+        self._set_leeway(launch)
+
+    def resize(self, needs: Resources, memory_room: int) -> None:
+        place = self._place
+        place.order = replace(place.order, record=replace(place.order.record, needs=needs))
+        place.memory_room = place.memory_room and memory_room
+        if launch := self._launch:
+            launch.limits, launch.memory_room = needs, place.memory_room
+            self._set_leeway(launch)
+
+    def _set_leeway(self, launch: Launch) -> None:
+        """No job may take more than the whole host lends."""
+        memory = launch.limits.memory
+        wanted = max(int(LEEWAY * memory), (launch.spec.max_memory or 0) - memory)
+        launch.leeway = max(min(wanted, self.lent_memory - max(memory, launch.memory_room)), 0)
