@@ -36,6 +36,8 @@ Counting from its last write would have sent an ordinary restore to `broker reco
 
 **Old folders are found.** A default that needs a flag is none. The restore reads the folder at its own path and those beside it, if they have the pool's authority. It cannot find another machine's disk.
 
+**A wrong turn.** The first version copied only the files that a backup would hold. Under load, two clients were in the middle of an upload, and the ledger had its row and not its parts. Each failed once, aloud. Unfinished uploads are now copied too.
+
 ## A ledger that outlives its vault
 
 Results, output and inputs that the ledger names are read back, and each loss is written into it (`core/recovery/lost_files.py`).

@@ -26,8 +26,10 @@ from tidepool.broker.backup.restore import restore_backup, verify_backup
 from tidepool.broker.backup.take import take_backup
 from tidepool.broker.core.recovery.labels import Label
 from tidepool.broker.core.schema import LedgerRows, Table
+from tidepool.broker.ledger.checksum import with_checksum
 from tidepool.broker.ledger.spare import sound_records
-from tidepool.broker.replication.storage import SQLITE
+from tidepool.broker.ledger.sqlite import create
+from tidepool.broker.replication.storage import SQLITE, Storage
 from tidepool.broker.signer import Signer
 from tidepool.broker.vault.disk import Disk
 from tidepool.broker.vault.namespace import Namespace, Write
@@ -140,6 +142,17 @@ def test_salvage_takes_from_each_old_folder_and_from_a_log_that_cannot_be_replay
     asyncio.run(restore_backup(backup, tmp_path / "new", olds))
     for job in jobs:
         assert Disk(tmp_path / "new/data/vault").get_small(job, written) == written
+
+
+def test_an_upload_that_was_under_way_keeps_its_parts(broker, tmp_path):
+    pool, old, (digest, blob) = Pool(), tmp_path / "old", blobs.encode(b"a part")
+    backup = back_up(pool, broker, tmp_path / "backup")
+    upload = Namespace.of_inputs("ada", digest, pool.core.storage.open_inputs("ada", Bundle(digest, 6)))
+    pool.flush()
+    create(Storage(old / "data").sqlite, with_checksum(pool.ledger.items()))
+    Disk(old / "data/vault").put(upload, digest, blob)
+    assert asyncio.run(restore_backup(backup, tmp_path / "new", [old])).rolled_from == [old]
+    assert Disk(tmp_path / "new/data/vault").get(upload, digest) == blob
 
 
 @pytest.mark.parametrize("is_new", [True, False], ids=["of this release", "of an earlier one"])

@@ -31,7 +31,7 @@ from tidepool.broker.core.jobs.records import SUBMISSION_COUNTER
 from tidepool.broker.core.outbox import WITHDRAWAL_COUNTER
 from tidepool.broker.core.recovery.acceptance import NUMBERS_PER_ERA
 from tidepool.broker.core.recovery.trust import review_of
-from tidepool.broker.core.schema import ONLY, Halt, LedgerRows, SkippedNumbers, Table
+from tidepool.broker.core.schema import ONLY, Halt, Inputs, LedgerRows, SkippedNumbers, Table
 from tidepool.broker.ledger.checksum import last_term_was_checked, position, with_checksum
 from tidepool.broker.ledger.interface import Record
 from tidepool.broker.ledger.sqlite import create
@@ -135,6 +135,7 @@ async def _restore(
     if salvage:
         later = Inventory(records, backup.pool_keys)
         wanted = {*summary.lost, *(str(need.namespace) for need in set(later.needs) - set(inventory.needs))}
+        wanted.update(map(str, _unfinished_uploads(records)))
         records, missed = await asyncio.to_thread(_salvage_all, records, vaults, vault, later, wanted, signer)
         records, summary = await account_for_files(records, vault.directory, backup, inventory)
         warnings = [*rolled.warnings, *summary.warnings]
@@ -205,6 +206,13 @@ def _is_as_taken(backup: Backup, need: Need, reader: Reader) -> bool:
         return lost | in_gaps <= backup.lacking
     disk, namespace = reader.disk, need.namespace
     return not (lost or (in_gaps and (disk.damage_in_pack(namespace) or disk.set_aside(namespace))))
+
+
+def _unfinished_uploads(records: list[Record]) -> Iterator[Namespace]:
+    """Their clients go on from the parts that were acknowledged."""
+    for name, inputs in LedgerRows(records).rows(Table.INPUTS, Inputs):
+        if not inputs.whole:
+            yield Namespace.of_inputs(name.partition("/")[0], inputs.bundle.digest, inputs.number)
 
 
 def _salvage_all(
