@@ -2,7 +2,7 @@
 
     python -m drills.bench.datapath [--mib 64] [--tools] [--scratch DIR] [PATTERN...]
 
-A runner and a holder share one process and one disk, with a pipe in memory between them. The restore is
+A runner and a holder share one process and one disk, with a local socket between them. The restore is
 checked against the working directory. It needs disk for six times the state, and rsync, zstd and tar.
 """
 
@@ -11,6 +11,7 @@ import asyncio
 import os
 import re
 import shutil
+import socket
 import statistics
 import subprocess
 import tempfile
@@ -43,7 +44,20 @@ REPEATED_UP_TO_BYTES = 64 * MIB  # where a pause is the median of five; every ot
 class _End:
     inbox: asyncio.Queue[bytes]
     outbox: asyncio.Queue[bytes]
+    frames: socket.socket
     bytes_sent: int = 0
+
+    def write(self, head: bytes, content: memoryview) -> None:
+        self.bytes_sent += len(head) + len(content)
+        self.frames.sendall(head)
+        self.frames.sendall(content)
+
+    def read_into(self, buffer: memoryview) -> None:
+        if buffer and self.frames.recv_into(buffer, flags=socket.MSG_WAITALL) < len(buffer):
+            raise ConnectionResetError
+
+    def abort(self) -> None:
+        self.frames.shutdown(socket.SHUT_RDWR)
 
     async def send(self, message: bytes) -> None:
         self.bytes_sent += len(message)
@@ -61,11 +75,13 @@ def lend(runner: CopyStore, capture: Capture, number: int) -> Checkpoint:
 
 async def push(source: CopyStore, target: CopyStore, checkpoint: Checkpoint) -> int:
     """Returns the bytes that went either way."""
-    near = _End(asyncio.Queue(4), asyncio.Queue(4))
-    far = _End(near.outbox, near.inbox)
-    await asyncio.gather(
-        transfer.send(source, JOB, checkpoint, near), transfer.receive(target, JOB, checkpoint, far)
-    )
+    one, other = socket.socketpair()
+    near = _End(asyncio.Queue(4), asyncio.Queue(4), one)
+    far = _End(near.outbox, near.inbox, other)
+    with one, other:
+        await asyncio.gather(
+            transfer.send(source, JOB, checkpoint, near), transfer.receive(target, JOB, checkpoint, far)
+        )
     return near.bytes_sent + far.bytes_sent
 
 

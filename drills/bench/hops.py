@@ -82,8 +82,7 @@ class Agent:
         adapter = StoreAdapter(self._store, spawn, ignore, lambda _: True, Mishaps())
         adapter.memory.divide(2**40)
         adapter.is_crowded = not self._limits.spares_pause
-        old: Any = None
-        self._peers = HostPeers(meetings, old, adapter, spawn, self._ended.put_nowait, Throttle(), ignore)
+        self._peers = HostPeers(meetings, adapter, spawn, self._ended.put_nowait, Throttle(), ignore)
         self._serving = serve(web.Application(), "127.0.0.1:0", self._contexts.server, meetings.sender)
         self._answering = spawn(meetings.keep_answering(spawn))
         (self._folder / "work").mkdir()

@@ -9,10 +9,11 @@ from drills.chaos.process import sleep
 from drills.chaos.program import State
 from drills.chaos.shell import Shell
 from tidepool.host.core.events import Copy, TransferEnded
-from tidepool.host.peers import old_peers, stream
+from tidepool.host.peers import stream
 from tidepool.host.peers.meetings import MEET_SECONDS, REACH_SECONDS
 from tidepool.model.host_messages import CRAWL_SECONDS, Transfer, TransferFailed, TransferFault, crawl_report
 
+OLD_STALL_SECONDS = 10.0  # of a simulated agent that has no rendezvous
 POLL_SECONDS = 0.5
 
 
@@ -105,7 +106,7 @@ class Peers:
             other = peers.sessions.get(order.id) if peers and dials and in_reach else None
             if other and other.other is None and other.is_sending != session.is_sending:
                 session.other, other.other = other, session
-            elif process.now > session.heard_at + (MEET_SECONDS if dials else old_peers.STALL_SECONDS):
+            elif process.now > session.heard_at + (MEET_SECONDS if dials else OLD_STALL_SECONDS):
                 return TransferFault.UNREACHABLE if dials and not in_reach else TransferFault.BROKEN
             else:
                 await sleep(min(POLL_SECONDS, 0.01 + process.now - session.heard_at))
@@ -174,7 +175,7 @@ class Peers:
             return TransferFault.BROKEN
         if self._can_talk(other.agent, relay):
             session.heard_at = now
-        patience = stream.STALL_SECONDS if session.order.rendezvous else old_peers.STALL_SECONDS
+        patience = stream.STALL_SECONDS if session.order.rendezvous else OLD_STALL_SECONDS
         return TransferFault.BROKEN if now > session.heard_at + patience else None
 
     def _can_talk(self, other: Shell, relay: Relay | None = None) -> bool:

@@ -4,15 +4,14 @@ import os
 import secrets
 import shutil
 
-import aiohttp
 import pytest
 from msgspec.structs import replace
 
+from tests.host.test_host_agent import is_let_in
 from tests.live_folders import found_in
-from tidepool.host.peers.old_peers import COPY_PATH
 from tidepool.host.servers.vault import VaultClient
 from tidepool.model.errors import Code, TidepoolError
-from tidepool.model.fleet import Room
+from tidepool.model.fleet import Peer, Room
 from tidepool.model.host_messages import Hello, Holding, InstanceReport, Phase, ToHost, Vitals, Welcome
 from tidepool.model.job import Cause, Ending, Outcome, Stream
 from tidepool.net.channel import connect
@@ -89,9 +88,7 @@ async def test_a_host_that_talks_nonsense_or_speaks_for_anothers_job_changes_not
             channel.send(claim)
             assert isinstance(await anext(aiter(channel)), Welcome)
 
-        with pytest.raises(aiohttp.WSServerHandshakeError, match="403"):
-            url = f"https://{runner.address}{COPY_PATH}?job={job}&id=1"
-            await http.ws_connect(url, server_hostname=tls_name(Role.HOST, runner.name))
+        assert not await is_let_in(me.credentials, Peer(runner.name, runner.address), "0" * 32)
         (tmp_path / "forged").write_text("forged\n")
         vault = VaultClient(http, lambda: [broker.address])
         with pytest.raises(TidepoolError) as refusal:

@@ -1,12 +1,20 @@
 import asyncio
 import os
+import queue
 import random
 import stat
+import struct
+import time
+from contextlib import suppress
+
+from msgspec.structs import replace
 
 from tidepool.checkpoint import transfer
 from tidepool.checkpoint.capture.tracker import UNLIMITED, Tracker
+from tidepool.checkpoint.errors import BadCopy
 from tidepool.checkpoint.exchange import Bounds, keep
 from tidepool.checkpoint.store import CopyStore
+from tidepool.checkpoint.wire import messages
 
 JOB = "7"
 PAGE = 4096
@@ -82,17 +90,53 @@ def restored(store, checkpoint, scratch):
 
 
 class End:
-    """One end of a pipe in memory. It breaks after `budget` bytes, and `tamper` may rewrite what it sends."""
+    """One end of a pipe in memory. It breaks after `budget` bytes, and `tamper` may rewrite what it sends.
 
-    def __init__(self, inbox, outbox, budget=float("inf"), tamper=lambda message: message):
+    A frame is counted and tampered with as one message. Frames wait once `allowed` bytes have been sent.
+    """
+
+    def __init__(self, inbox, outbox, frames, budget=float("inf"), tamper=lambda message: message):
         self.inbox, self.outbox, self.budget, self.tamper = inbox, outbox, budget, tamper
-        self.sent = []
+        self.frames, self.allowed, self.is_aborted = frames, float("inf"), False
+        self.sent, self._unread, self._loop = [], b"", asyncio.get_running_loop()
+
+    def write(self, head, content):
+        while self.bytes_sent >= self.allowed and not self.is_aborted:
+            time.sleep(0.001)
+        frame = messages.decode(head[8:])
+        message = b"." + messages.encode(replace(frame, payload=content) if content else frame)
+        if self.is_aborted:
+            raise ConnectionResetError
+        if self.bytes_sent + len(message) > self.budget:
+            self._loop.call_soon_threadsafe(self._break)
+            raise ConnectionResetError
+        self.sent.append(message)
+        head, content = self.tamper(message)[1:], b""
+        with suppress(BadCopy):
+            if isinstance(frame := messages.decode(head), messages.Frame):
+                head, content = messages.encode(replace(frame, payload=memoryview(b""))), frame.payload
+        self.frames.put(struct.pack("<II", len(head), len(content)) + head + content)
+
+    def read_into(self, buffer):
+        if buffer and not self._unread:
+            if (frame := self.frames.get()) is None:
+                self.frames.put(None)
+                raise ConnectionResetError
+            self._unread = memoryview(frame)
+        buffer[:], self._unread = self._unread[: len(buffer)], self._unread[len(buffer) :]
+
+    def abort(self):
+        self.is_aborted = True
+        self.frames.put(None)
+
+    def _break(self):
+        self.close()
+        self.inbox.put_nowait(None)
 
     async def send(self, message):
         assert len(message) <= transfer.MAX_MESSAGE_BYTES
         if self.bytes_sent + len(message) > self.budget:
-            self.close()
-            self.inbox.put_nowait(None)
+            self._break()
             raise ConnectionResetError
         self.sent.append(message)
         self.outbox.put_nowait(self.tamper(message))
@@ -106,6 +150,7 @@ class End:
 
     def close(self):
         self.outbox.put_nowait(None)
+        self.frames.put(None)
 
     @property
     def bytes_sent(self):
@@ -113,8 +158,8 @@ class End:
 
 
 def pipe(**faults):
-    one, other = asyncio.Queue(), asyncio.Queue()
-    return End(one, other, **faults), End(other, one)
+    one, other, frames = asyncio.Queue(), asyncio.Queue(), queue.SimpleQueue()
+    return End(one, other, frames, **faults), End(other, one, frames)
 
 
 def attempt(source, target, checkpoint, bounds=transfer.UNBOUNDED, **faults):

@@ -32,13 +32,7 @@ class Hop:
 
     def __init__(self, source, target, checkpoint, allowed=inf, **faults):
         self.near, self.far = pipe(**faults)
-        self.allowed, send = allowed, self.near.send
-
-        async def held_back(message):
-            await until(lambda: self.near.bytes_sent < self.allowed)
-            await send(message)
-
-        self.near.send = held_back
+        self.near.allowed = allowed
         self.ends = [
             asyncio.create_task(self._run(transfer.send, source, checkpoint, self.near)),
             asyncio.create_task(self._run(transfer.receive, target, checkpoint, self.far)),
@@ -90,7 +84,7 @@ async def test_a_relay_passes_on_what_has_arrived_before_the_rest_has(
         hop = Hop(runner, holder, checkpoint, allowed=5 * MIB)
         await until(lambda: relay.near.bytes_sent > 3 * MIB)
         assert checkpoint not in holder.versions(JOB)
-        hop.allowed = inf
+        hop.near.allowed = inf
         assert await hop.faults() == await relay.faults() == [None, None]
     assert relay.near.bytes_sent < 1.01 * (SIZE if with_base == "the first" else hop.near.bytes_sent)
     assert describe(restored(second, checkpoint, tmp_path)) == describe(work)
@@ -101,7 +95,7 @@ async def test_a_relay_breaks_with_its_source_and_both_resume(runner, holder, se
         hop = Hop(runner, holder, first, allowed=9 * MIB, budget=10 * MIB)
         relay = Hop(holder, second, first)
         await until(lambda: relay.near.bytes_sent > 7 * MIB)
-        hop.allowed = inf
+        hop.near.allowed = inf
         assert await hop.faults() == await relay.faults() == [TransferFault.BROKEN] * 2
     for source, target in ((runner, holder), (holder, second)):
         again = Hop(source, target, first)
@@ -128,7 +122,7 @@ async def test_two_senders_share_the_work_by_their_speeds(
     await until(lambda: slow.near.bytes_sent >= slow_bytes)
     quick = Hop(holder, second, first, allowed=SIZE - slow_bytes + 4 * MIB)
     await until(lambda: second.versions(JOB))
-    slow.allowed = quick.allowed = inf
+    slow.near.allowed = quick.near.allowed = inf
     assert await slow.faults() == await quick.faults() == [None, None]
     assert second.written() < SIZE + MIB
     assert describe(restored(second, first, tmp_path)) == describe(work)
@@ -187,7 +181,7 @@ async def test_a_holder_that_missed_the_drafts_is_sent_only_what_has_changed(
             await feed.faults()
         onward = Hop(holder, second, latest)
         await until(lambda: onward.near.bytes_sent)
-        feed.allowed = inf
+        feed.near.allowed = inf
         assert await feed.faults() == await onward.faults() == [None, None]
     assert onward.near.bytes_sent < (SIZE * 3 // 16 * 1.02 if len(edit) == PAGE else SIZE // 100)
     assert describe(restored(second, latest, tmp_path)) == describe(work)

@@ -27,6 +27,7 @@ from tests.checkpoint.copy_helpers import (
 from tidepool.checkpoint import transfer
 from tidepool.checkpoint.capture import outlook
 from tidepool.checkpoint.exchange import Bounds
+from tidepool.checkpoint.wire import messages
 from tidepool.model.host_messages import TransferFault
 from tidepool.model.job import Checkpoint
 
@@ -299,24 +300,14 @@ async def test_a_silent_peer_ends_the_transfer(holder, first, monkeypatch):
     assert raised.value.fault is TransferFault.BROKEN
 
 
-def pieces_at(runner, holder, checkpoint, rate, tamper=lambda message: message):
-    """The sizes of the pieces that are not their message's last. `tamper` is for the receiver's."""
-
-    async def both():
-        near, far = pipe()
-        far.tamper = tamper
-        sending = transfer.send(runner, JOB, checkpoint, near, lambda: rate(near.bytes_sent))
-        await asyncio.gather(sending, transfer.receive(holder, JOB, checkpoint, far))
-        return {len(piece) for piece in near.sent if piece.startswith(b"+")}
-
-    return asyncio.run(both())
-
-
-def test_pieces_follow_the_granted_rate_as_it_changes(runner, holder, first):
-    rates = (200_000, 100, 5 * 10**6, 10**9, 10**9)
-    sizes = pieces_at(runner, holder, first, lambda sent: rates[sent // MIB])
+async def test_the_pieces_of_a_long_offer_follow_the_granted_rate_as_it_changes():
+    near, far = pipe()
+    talk, rates = transfer._Conversation(near), (200_000, 100, 5 * 10**6, 10**9, 10**9)
+    talk.rate = lambda: rates[near.bytes_sent // MIB]
+    await talk.say(offer := messages.Offer(None, memoryview(noise(4 * MIB))))
+    sizes = {len(piece) for piece in near.sent if piece.startswith(b"+")}
     assert sizes == {20_001, transfer.MIN_PIECE_BYTES + 1, 500_001}
-    assert holder.verify(JOB, first)
+    assert await transfer._Conversation(far).hear() == offer
 
 
 @pytest.mark.parametrize(("zeros", "is_compressed"), [(PAGE // 16, False), (PAGE // 4, True)])

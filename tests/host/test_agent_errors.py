@@ -7,7 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from tests.exits import exit_after
-from tests.host.test_host_agent import QUEUED, SPEC, pool, saved_on  # noqa: F401
+from tests.host.test_host_agent import QUEUED, SPEC, pool, saved_on, transfer_order  # noqa: F401
 from tidepool.checkpoint import transfer
 from tidepool.checkpoint.capture.tracker import Capture, Tracker
 from tidepool.checkpoint.store import CopyStore
@@ -19,7 +19,7 @@ from tidepool.host.instance.cost import CostMeter
 from tidepool.host.mishaps import CoreFailed
 from tidepool.host.servers.vault import VaultClient
 from tidepool.model.errors import UNEXPECTED
-from tidepool.model.host_messages import Holding, Phase, Prepare, Transfer, TransferFailed, Vitals
+from tidepool.model.host_messages import Holding, Phase, Prepare, TransferFailed, Vitals
 from tidepool.model.job import Cause, Head, ResultsReceipt, SegmentReceipt
 from tidepool.model.spec import JobSpec
 
@@ -95,7 +95,7 @@ async def test_an_unexpected_error_in_a_transfer_costs_only_that_transfer(pool, 
     def order(name):
         for end in (runner, holder):
             end.channel.send(
-                Transfer("7", name, proposal.checkpoint, runner.peer, holder.peer, proposal.size, MIB)
+                transfer_order(name, proposal.checkpoint, runner.peer, holder.peer, proposal.size, MIB)
             )
 
     with monkeypatch.context() as patch:

@@ -1,11 +1,11 @@
 """Whole agents, with real sandboxes, stores and TLS, under a controller that the test plays."""
 
 import asyncio
+import hashlib
 import os
 import threading
 from contextlib import AsyncExitStack
 
-import aiohttp
 import msgspec
 import pytest
 from aiohttp import web
@@ -20,7 +20,7 @@ from tidepool.files.results import pack_results
 from tidepool.host import server
 from tidepool.host.inputs.cache import Inputs
 from tidepool.host.lending import owner
-from tidepool.host.peers import old_peers
+from tidepool.host.peers import meetings
 from tidepool.host.servers.memory import Known
 from tidepool.host.servers.vault import VaultClient
 from tidepool.host.servers.vault_line import VaultLine
@@ -57,13 +57,16 @@ from tidepool.model.job import (
 )
 from tidepool.model.spec import GIB, JobSpec
 from tidepool.net.channel import SMALL_FRAME_BYTES, accept
-from tidepool.net.http import client_session, serve
+from tidepool.net.dialling import dial
+from tidepool.net.http import serve
 from tidepool.net.identity import Identity, Role, tls_name
 from tidepool.net.pacer import Pacer
-from tidepool.net.tls import client_context, server_context
+from tidepool.net.secure_socket import SecureSocket
+from tidepool.net.tls import peer_context, server_context
 from tidepool.node.authority import public_key_of
 from tidepool.node.create import certify, complete, found_pool, node_key
 from tidepool.node.enrolment import Enrolled
+from tidepool.node.folder import Folder
 
 pytestmark = pytest.mark.timeout(60)
 
@@ -175,12 +178,33 @@ async def pool(tmp_path):
         yield Pool(tmp_path, stack)
 
 
+def transfer_order(name, checkpoint, *rest, **more):
+    """Equal arguments give the same rendezvous, so each end can be sent its own."""
+    token = hashlib.md5(f"{name} {checkpoint}".encode()).hexdigest()
+    return Transfer("7", name, checkpoint, *rest, **more, rendezvous=Rendezvous(token))
+
+
+async def is_let_in(credentials, peer, token):
+    """Whether that peer, which must be the end that does not lead, keeps a connection with that token."""
+    line = SecureSocket(await dial(peer.address, None))
+    try:
+        await line.shake_hands(peer_context(credentials), tls_name(Role.HOST, peer.name))
+        await line.send(token.encode() + b"!")
+        return bool(await line.receive(1))
+    except ConnectionError:
+        return False
+    finally:
+        line.reset()
+
+
 async def saved_on(runner, holder, source_dials=True):
     record = await runner.run(QUEUED)
     proposal = (await runner.says(Holding, lambda held: held.instance.proposal)).instance.proposal
     target = holder.peer if source_dials else replace(holder.peer, address=None)
     for end in (runner, holder):
-        end.channel.send(Transfer("7", "t", proposal.checkpoint, runner.peer, target, proposal.size, 1 << 20))
+        end.channel.send(
+            transfer_order("t", proposal.checkpoint, runner.peer, target, proposal.size, 1 << 20)
+        )
     await holder.says(Holding, lambda held: proposal.checkpoint in held.copies)
     return replace(record, version=record.version + 1, saved=Saved(proposal.checkpoint, proposal.size, 0.0))
 
@@ -283,18 +307,14 @@ async def test_a_start_that_is_refused_memory_costs_only_that_instance(pool, mon
 
 
 async def test_a_peer_is_let_in_only_for_an_order_that_names_it(pool, monkeypatch):
-    monkeypatch.setattr(old_peers, "ORDER_WAIT_SECONDS", 0.2)
+    monkeypatch.setattr(meetings, "ORDER_WAIT_SECONDS", 0.2)
     site = await pool.controller()
     runner, holder = await pool.start("a", site), await pool.start("b", site)
     checkpoint = replace((await saved_on(runner, holder)).checkpoint, number=2)
-    holder.channel.send(Transfer("7", "next", checkpoint, runner.peer, holder.peer, 1, 1))
-    async with client_session(client_context(pool.enrol(Role.HOST, "c").credentials)) as bystander:
-        for transfer in ("next", "unordered"):
-            with pytest.raises(aiohttp.WSServerHandshakeError, match="403"):
-                await bystander.ws_connect(
-                    f"https://{holder.peer.address}{old_peers.COPY_PATH}?job=7&id={transfer}",
-                    server_hostname=tls_name(Role.HOST, "b"),
-                )
+    holder.channel.send(order := transfer_order("next", checkpoint, runner.peer, holder.peer, 1, 1))
+    for token in (order.rendezvous.token, "0" * 32):
+        assert not await is_let_in(pool.enrol(Role.HOST, f"c{token[:8]}").credentials, holder.peer, token)
+    assert await is_let_in(Folder.load(pool.path / "a").credentials, holder.peer, order.rendezvous.token)
 
 
 async def test_a_host_follows_a_redirection_and_keeps_its_job(pool):
@@ -349,9 +369,11 @@ async def test_inputs_come_from_a_nearby_host_that_was_told_to_share_them(pool, 
         return len(from_vault)
 
     everything = await vault_requests(first, ())
-    first.channel.send(ShareInputs("7", packed.bundle.digest, "b"))
-    assert await vault_requests(invited, (first.peer,)) == 0
-    assert await vault_requests(uninvited, (first.peer,)) == everything > 0
+    place = Rendezvous("1" * 32)
+    first.channel.send(ShareInputs("7", packed.bundle.digest, "b", invited.peer, place))
+    assert await vault_requests(invited, (first.peer,), place) == 0
+    assert await vault_requests(uninvited, (first.peer,), place) == everything > 0
+    paced.clear()
     place = Rendezvous("0" * 32)  # to which only the sharer can dial
     first.channel.send(ShareInputs("7", packed.bundle.digest, "e", called.peer, place))
     assert await vault_requests(called, (replace(first.peer, address=None),), place) == 0
@@ -375,7 +397,7 @@ async def test_only_the_index_of_the_inputs_is_fetched_to_tell_what_has_changed(
 
     vault = VaultClient(None, None)
     vault.line.request = request
-    inputs = Inputs(tmp_path / "cache", None, vault, None)
+    inputs = Inputs(tmp_path / "cache", vault, None)
     index = await inputs.index(Prepare("7", QUEUED, replace(SPEC, inputs=packed.bundle)))
     assert [entry.path for entry in index] == [b"data"]
 

@@ -3,15 +3,11 @@
 import asyncio
 import threading
 
-import aiohttp
 import pytest
-from aiohttp import web
-from aiohttp.test_utils import TestServer
 
 from tidepool.drivers.sandbox.spool_file import SpoolFile
 from tidepool.host.instance.output import Spool
 from tidepool.host.lending import owner
-from tidepool.host.peers import old_peers as pipe
 from tidepool.host.servers.memory import Known, Memory
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.host_messages import MAX_TAIL_BYTES, Welcome
@@ -134,56 +130,6 @@ async def test_a_transfer_that_makes_way_does_not_fall_silent_to_pay_for_its_las
     pacer.grant(8192)
     await pacer.admit(100)
     assert pacers_clock.now == pytest.approx(0.1, abs=0.02)
-
-
-class VanishedPeer:
-    """Sends one message, and then neither reads nor writes."""
-
-    def __init__(self):
-        self.frames = asyncio.Queue()
-        self.frames.put_nowait(aiohttp.WSMessage(aiohttp.WSMsgType.BINARY, b"last words", None))
-        self.receive = self.frames.get
-
-    async def send_bytes(self, message):
-        await asyncio.Future()
-
-    async def close(self):
-        pass
-
-
-async def test_a_cancelled_pipe_drops_what_its_peer_has_not_taken():
-    handlers = asyncio.Queue()
-
-    async def send_for_ever(request):
-        socket = web.WebSocketResponse(compress=False)
-        await socket.prepare(request)
-        async with pipe.open_pipe(socket, Pacer(10**9)) as opened:
-            await opened.send(bytes(1000))
-            handlers.put_nowait(asyncio.current_task())
-            while True:
-                await opened.send(bytes(1000))
-
-    app = web.Application()
-    app.router.add_get("/", send_for_ever)
-    async with TestServer(app) as server:
-        reader, writer = await asyncio.open_connection(server.host, server.port)
-        upgrade = "Upgrade: websocket\r\nConnection: upgrade\r\nSec-WebSocket-Version: 13"
-        key = f"Sec-WebSocket-Key: {'A' * 22}=="
-        writer.write(f"GET / HTTP/1.1\r\nHost: peer\r\n{upgrade}\r\n{key}\r\n\r\n".encode())
-        (await handlers.get()).cancel()
-        with pytest.raises(ConnectionResetError):
-            await reader.read()
-        writer.close()
-
-
-async def test_a_pipe_to_a_vanished_peer_fails_after_giving_what_arrived(monkeypatch):
-    monkeypatch.setattr(pipe, "STALL_SECONDS", 0.05)
-    async with pipe.open_pipe(VanishedPeer(), Pacer(1000)) as stalled:
-        with pytest.raises(ConnectionError):
-            await stalled.send(b"anyone?")
-        assert await stalled.receive() == b"last words"
-        with pytest.raises(ConnectionError):
-            await stalled.receive()
 
 
 def test_no_flipped_bit_of_a_state_file_is_believed(memory_path):

@@ -9,14 +9,14 @@ import pytest
 from msgspec.structs import replace
 
 from tests.exits import EXIT_IF_DUE, exit_after
-from tests.host.test_host_agent import QUEUED, pool  # noqa: F401
+from tests.host.test_host_agent import QUEUED, pool, transfer_order  # noqa: F401
 from tidepool.checkpoint.capture import outlook
 from tidepool.checkpoint.capture.blocks import Readers
 from tidepool.checkpoint.exchange import Receiver
 from tidepool.checkpoint.store import CopyStore
 from tidepool.drivers.exit.sandbox import ProcessSandbox
 from tidepool.host.lending import owner
-from tidepool.model.host_messages import Due, Holding, News, Persist, Transfer, TransferFailed, TransferFault
+from tidepool.model.host_messages import Due, Holding, News, Persist, TransferFailed, TransferFault
 from tidepool.model.job import Saved, Stamp
 from tidepool.model.spec import GIB, JobSpec
 
@@ -44,7 +44,7 @@ async def proposed(runner, number):
 def order(runner, holder, checkpoint, size):
     for end in (runner, holder):
         name = f"{checkpoint.number}-{size}"
-        end.channel.send(Transfer("7", name, checkpoint, runner.peer, holder.peer, size, GIB, limit=GIB))
+        end.channel.send(transfer_order(name, checkpoint, runner.peer, holder.peer, size, GIB, limit=GIB))
 
 
 async def test_a_push_is_held_to_its_order_and_its_holder_restores_it(pool):  # noqa: F811
@@ -83,8 +83,8 @@ async def test_a_draft_is_relayed_as_it_arrives_and_written_only_when_it_is_to_b
     await runner.run(QUEUED, SPEC)
     checkpoint = (await proposed(runner, 1)).checkpoint
     for source, target in ((runner, first), (first, second)):
-        hop = Transfer(
-            "7", target.peer.name, checkpoint, source.peer, target.peer, SIZE, GIB, GIB, in_memory=True
+        hop = transfer_order(
+            target.peer.name, checkpoint, source.peer, target.peer, SIZE, GIB, GIB, in_memory=True
         )
         for end in (source, target):
             end.channel.send(hop)
@@ -103,7 +103,7 @@ async def test_a_reclaim_takes_back_the_memory_of_drafts(pool, monkeypatch):  # 
     checkpoint = (await proposed(runner, 1)).checkpoint
     for end in (runner, peer):
         end.channel.send(
-            Transfer("7", "t", checkpoint, runner.peer, peer.peer, SIZE, GIB, GIB, in_memory=True)
+            transfer_order("t", checkpoint, runner.peer, peer.peer, SIZE, GIB, GIB, in_memory=True)
         )
     await peer.says(Holding, lambda held: held.in_memory)
     await asyncio.to_thread(owner.reclaim, pool.path / "b")
@@ -119,7 +119,7 @@ async def test_a_reclaim_does_not_wait_for_a_slow_transfer_of_a_draft(pool, monk
     checkpoint = (await proposed(runner, 1)).checkpoint
     for end in (runner, peer):
         end.channel.send(
-            Transfer("7", "t", checkpoint, runner.peer, peer.peer, SIZE, GIB, GIB, in_memory=True)
+            transfer_order("t", checkpoint, runner.peer, peer.peer, SIZE, GIB, GIB, in_memory=True)
         )
     await peer.says(Holding, lambda held: held.in_memory)
 
@@ -132,7 +132,7 @@ async def test_a_reclaim_does_not_wait_for_a_slow_transfer_of_a_draft(pool, monk
 
     monkeypatch.setattr(CopyStore, "source", source)
     for end in (peer, far):
-        end.channel.send(Transfer("7", "slow", checkpoint, peer.peer, far.peer, SIZE, 8192, GIB))
+        end.channel.send(transfer_order("slow", checkpoint, peer.peer, far.peer, SIZE, 8192, GIB))
     assert await asyncio.to_thread(opened.wait, 30) and stores[0].memory_used() >= SIZE
     await asyncio.to_thread(owner.reclaim, pool.path / "b")
     async with asyncio.timeout(20):

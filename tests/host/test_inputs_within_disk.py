@@ -34,7 +34,7 @@ async def test_unpacking_stays_within_the_lent_disk(tmp_path, monkeypatch, lent_
     monkeypatch.setattr(BlobFolder, "get", measuring)
     vault = VaultClient(None, None)
     vault.line.request = request
-    inputs = Inputs(host / "cache", None, vault, None, lent_disk=lent_parts * PART_BYTES)
+    inputs = Inputs(host / "cache", vault, None, lent_disk=lent_parts * PART_BYTES)
     order = Prepare("7", QUEUED, replace(SPEC, inputs=packed.bundle))
     await inputs.unpack(order, host / "work")
     assert (host / "work/data").read_bytes() == (given / "data").read_bytes()

@@ -5,10 +5,10 @@ import asyncio
 from msgspec.structs import replace
 
 from tests.exits import EXIT_IF_DUE
-from tests.host.test_host_agent import QUEUED, pool  # noqa: F401
+from tests.host.test_host_agent import QUEUED, pool, transfer_order  # noqa: F401
 from tidepool.checkpoint.store import CopyStore
 from tidepool.host.servers.memory import Known, recall
-from tidepool.model.host_messages import Due, Holding, News, Transfer
+from tidepool.model.host_messages import Due, Holding, News
 from tidepool.model.job import Saved, Stamp
 from tidepool.model.spec import JobSpec
 
@@ -36,7 +36,7 @@ async def test_the_next_save_is_noted_before_the_last_ones_copy_goes(pool, monke
         checkpoint = held.instance.proposal.checkpoint
         for end in (runner, holder):
             end.channel.send(
-                Transfer("7", f"t{number}", checkpoint, runner.peer, holder.peer, 1 << 20, 1 << 20)
+                transfer_order(f"t{number}", checkpoint, runner.peer, holder.peer, 1 << 20, 1 << 20)
             )
         await holder.says(Holding, lambda held, wanted=checkpoint: wanted in held.copies)
         record = replace(record, version=record.version + 1, saved=Saved(checkpoint, 1, 0.0))

@@ -21,12 +21,12 @@ from tidepool.checkpoint.wire.bulk import read_frames
 from tidepool.host.lending.throttle import Throttle
 from tidepool.host.mishaps import Mishaps
 from tidepool.host.peers import copies as peers
-from tidepool.host.peers import meetings, old_peers, stream
+from tidepool.host.peers import meetings, stream
 from tidepool.host.store_adapter import StoreAdapter
 from tidepool.model.fleet import Peer
 from tidepool.model.host_messages import Rendezvous, Transfer, TransferFault
 from tidepool.net import tls
-from tidepool.net.http import client_session, serve
+from tidepool.net.http import serve
 from tidepool.net.identity import Identity, Role
 from tidepool.relay.process import RelayProcess
 
@@ -39,14 +39,12 @@ class Host:
         files = members.credentials(Identity(Role.HOST, name, "north", name))
         contexts = meetings.Contexts(tls.server_context(files), tls.peer_context(files))
         self.meetings, self.throttle, self.tasks = meetings.Meetings(contexts, None), Throttle(), []
-        http = await stack.enter_async_context(client_session(tls.client_context(files)))
         adapter = StoreAdapter(self.store, self.spawn, lambda _: None, lambda _: True, Mishaps())
-        old, self.reports = old_peers.OldPeers(http), []
+        self.reports = []
         self.peers = peers.HostPeers(
-            self.meetings, old, adapter, self.spawn, self.ended.put_nowait, self.throttle, self.reports.append
+            self.meetings, adapter, self.spawn, self.ended.put_nowait, self.throttle, self.reports.append
         )
         app = web.Application()
-        app.router.add_get(old_peers.COPY_PATH, old.answer)
         port = await stack.enter_async_context(
             serve(app, "127.0.0.1:0", contexts.server, self.meetings.sender)
         )
@@ -125,14 +123,6 @@ async def test_a_large_transfer_arrives_exactly_whichever_end_dials(
     assert (await a.fault(), await b.fault()) == (None, None)
     assert sum(written) >= SIZE
     assert describe(restored(b.store, checkpoint, tmp_path)) == describe(work)
-
-
-@pytest.mark.parametrize("target_dials", [False, True])
-async def test_an_order_of_0_4_0_is_carried_out_by_a_websocket(hosts, work, written, target_dials):
-    a, b, _ = hosts
-    begin(a, b, checkpoint := lend(a.store, work, 1).checkpoint, target_dials, rendezvous=None)
-    assert (await a.fault(), await b.fault(), written) == (None, None, [])
-    assert b.store.versions(JOB) == (checkpoint,)
 
 
 @pytest.mark.parametrize("limit", ["order", "owner of the source", "owner of the target"])

@@ -12,14 +12,14 @@ import pytest
 
 from tests.checkpoint.copy_helpers import JOB, lend, new_store, push
 from tests.files.test_bundles import contents_of, write
-from tests.host.test_host_agent import pool, saved_on  # noqa: F401
+from tests.host.test_host_agent import pool, saved_on, transfer_order  # noqa: F401
 from tidepool.checkpoint.disk import job_store
 from tidepool.checkpoint.tables import spill
 from tidepool.drivers.sandbox import memory_folders
 from tidepool.host import agent, server, store_adapter
 from tidepool.host.inputs import unpacked
 from tidepool.host.lending.leaving import leave
-from tidepool.model.host_messages import Holding, News, Transfer
+from tidepool.model.host_messages import Holding, News
 from tidepool.model.job import Stamp
 from tidepool.net.identity import Role
 
@@ -29,7 +29,7 @@ pytestmark = pytest.mark.timeout(90)
 
 async def serves(holder, taker, record):
     for end in (holder, taker):
-        end.channel.send(Transfer("7", "u", record.checkpoint, holder.peer, taker.peer, 1 << 20, 1 << 20))
+        end.channel.send(transfer_order("u", record.checkpoint, holder.peer, taker.peer, 1 << 20, 1 << 20))
     await taker.says(Holding, lambda held: record.checkpoint in held.copies)
 
 

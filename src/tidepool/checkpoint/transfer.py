@@ -1,13 +1,12 @@
 """Moves one version between two stores, over any pipe. The conversation is set out in `messages`.
 
 Each end does its disk and CPU work on a thread of its own, one step at a time. So when it is cancelled,
-its clean-up simply waits in line behind the step that is running. One frame is worked on while the next
-or the last is on the wire. Frames may instead go by a `Bulk`, which that thread uses itself.
+its clean-up simply waits in line behind the step that is running. That thread also moves the frames.
 """
 
 import asyncio
 from collections.abc import AsyncIterator, Callable, Iterator
-from concurrent.futures import Future, ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import asynccontextmanager, contextmanager, suppress
 from math import inf
 from typing import Protocol, TypeVar, TypeVarTuple
@@ -19,7 +18,7 @@ from tidepool.checkpoint.store import CopyStore
 from tidepool.checkpoint.tables import spill
 from tidepool.checkpoint.wire import messages
 from tidepool.checkpoint.wire.bulk import Bulk, read_frames, write_frames
-from tidepool.checkpoint.wire.messages import Done, End, Frame, Have, Message, Offer, Refuse, Want
+from tidepool.checkpoint.wire.messages import Done, Have, Message, Offer, Refuse, Want
 from tidepool.model.errors import TidepoolError
 from tidepool.model.host_messages import TransferFault
 from tidepool.model.ids import JobId
@@ -38,8 +37,8 @@ Arguments = TypeVarTuple("Arguments")
 Result = TypeVar("Result")
 
 
-class Pipe(Protocol):
-    """Ordered messages, both ways. Both methods raise `ConnectionError` once it is closed or broken."""
+class Pipe(Bulk, Protocol):
+    """Ordered messages both ways, beside the frames. Raises `ConnectionError` once it is closed or broken."""
 
     async def send(self, message: bytes, /) -> None: ...
 
@@ -52,7 +51,6 @@ async def send(
     checkpoint: Checkpoint,
     pipe: Pipe,
     rate: Callable[[], float] = lambda: inf,
-    bulk: Bulk | None = None,
 ) -> int:
     """Returns the bytes sent, once the other end lists the copy. Raises `TransferError`; may be cancelled."""
     sender = Sender(store, job, checkpoint)
@@ -60,38 +58,23 @@ async def send(
         try:
             have = await talk.hear()
             if not isinstance(have, Done):
-                await _send_version(sender, _expect(have, Have), talk, rate, bulk)
+                await _send_version(sender, _expect(have, Have), talk, rate)
         finally:
             sender.stop.set()
         return talk.bytes_sent
 
 
-async def _send_version(
-    sender: Sender, have: Have, talk: "_Conversation", rate: Callable[[], float], bulk: Bulk | None
-) -> None:
+async def _send_version(sender: Sender, have: Have, talk: "_Conversation", rate: Callable[[], float]) -> None:
     talk.rate = rate
     await talk.say(await talk.work(sender.offer, have))
     frames = await talk.work(sender.frames, _expect(await talk.hear(), Want))
     with talk.listening() as answer:  # it may come early
         try:
-            if bulk:
-                talk.bytes_sent += await talk.work_until(answer, bulk, write_frames, bulk, frames) or 0
-            else:
-                await _say_frames(talk, frames, answer)
+            talk.bytes_sent += await talk.work_until(answer, write_frames, talk.pipe, frames) or 0
         except ConnectionError:
             if not await _comes_soon(answer):
                 raise
         _expect(await asyncio.wait_for(answer, IDLE_SECONDS), Done)
-
-
-async def _say_frames(talk: "_Conversation", frames: Iterator[Frame], answer: asyncio.Task[Message]) -> None:
-    making = talk.begin(_next_frame, frames)
-    while not answer.done():
-        if not (frame := await talk.result(making)):
-            await talk.say(End())
-            break
-        making = talk.begin(_next_frame, frames)
-        await talk.say(frame)
 
 
 async def _comes_soon(word: asyncio.Task[Message]) -> bool:
@@ -106,7 +89,6 @@ async def receive(
     checkpoint: Checkpoint,
     pipe: Pipe,
     bounds: Bounds = UNBOUNDED,
-    bulk: Bulk | None = None,
 ) -> None:
     """Returns once `store` lists the copy. Raises `TransferError`; may be cancelled.
 
@@ -123,40 +105,21 @@ async def receive(
             await talk.say(
                 await talk.work(receiver.want, _expect(await talk.hear(messages.MAX_OFFER_BYTES), Offer))
             )
-            await (_read_frames(talk, receiver, bulk) if bulk else _hear_frames(talk, receiver))
+            await _read_frames(talk, receiver)
             await talk.work(receiver.finish)
         with suppress(ConnectionError, TimeoutError):  # the copy is here, whether or not the sender hears
             await talk.say(Done())
 
 
-async def _hear_frames(talk: "_Conversation", receiver: Receiver) -> None:
-    message = await talk.hear()
-    while not isinstance(message, End):
-        taking = talk.begin(receiver.take, _expect(message, Frame))
-        try:
-            message = await talk.hear()
-        except (TidepoolError, OSError):
-            await talk.result(taking)  # its failure came first, and tells more
-            raise
-        if await talk.result(taking):
-            break
-
-
-async def _read_frames(talk: "_Conversation", receiver: Receiver, bulk: Bulk) -> None:
+async def _read_frames(talk: "_Conversation", receiver: Receiver) -> None:
     with talk.listening() as refusal:
         try:
-            await talk.work_until(refusal, bulk, read_frames, bulk, receiver.take)
+            await talk.work_until(refusal, read_frames, talk.pipe, receiver.take)
         except ConnectionError:
             if not await _comes_soon(refusal):
                 raise
         if refusal.done():
             _expect(refusal.result(), Refuse)
-
-
-def _next_frame(frames: Iterator[Frame]) -> memoryview | None:
-    """Encoded, so that its source may use the payload's buffer again."""
-    frame = next(frames, None)
-    return messages.encode(frame) if frame else None
 
 
 def _expect(message: Message, kind: type[Result]) -> Result:
@@ -178,33 +141,27 @@ class _Conversation:
         self.bytes_sent = 0
         self.rate: Callable[[], float] = lambda: inf  # at which the pipe is paced just now
         self.thread = ThreadPoolExecutor(1, "transfer")
-        self._pipe = pipe
+        self.pipe = pipe
 
     async def work(self, step: Callable[[*Arguments], Result], *arguments: *Arguments) -> Result:
-        return await self.result(self.begin(step, *arguments))
-
-    def begin(self, step: Callable[[*Arguments], Result], *arguments: *Arguments) -> Future[Result]:
-        return self.thread.submit(lambda: step(*arguments))
-
-    async def result(self, step: Future[Result]) -> Result:
+        running = self.thread.submit(lambda: step(*arguments))
         with full_disk_as_no_room():
-            return step.result() if step.done() else await asyncio.wrap_future(step)
+            return running.result() if running.done() else await asyncio.wrap_future(running)
 
     async def work_until(
         self,
         word: asyncio.Task[Message],
-        bulk: Bulk,
         step: Callable[[*Arguments], Result],
         *arguments: *Arguments,
     ) -> Result | None:
-        """A step that uses `bulk`. It is broken off if the other end speaks, or is found to have gone."""
+        """A step that moves frames. It is broken off if the other end speaks, or is found to have gone."""
         working = asyncio.ensure_future(self.work(step, *arguments))
         try:
             await asyncio.wait([working, word], return_when=asyncio.FIRST_COMPLETED)
             return working.result() if working.done() else None
         finally:
             if not _dismiss(working):
-                bulk.abort()
+                self.pipe.abort()
 
     @contextmanager
     def listening(self) -> Iterator[asyncio.Task[Message]]:
@@ -214,14 +171,14 @@ class _Conversation:
         finally:
             _dismiss(word)
 
-    async def say(self, message: Message | memoryview) -> None:
-        content, stop = message if isinstance(message, memoryview) else messages.encode(message), 0
+    async def say(self, message: Message) -> None:
+        content, stop = messages.encode(message), 0
         longest = MAX_MESSAGE_BYTES - 1
         while (start := stop) < len(content):
             stop += int(min(max(self.rate() * PIECE_SECONDS, MIN_PIECE_BYTES), longest))
             piece = (_MORE if stop < len(content) else _LAST) + content[start:stop]
             async with asyncio.timeout(IDLE_SECONDS):
-                await self._pipe.send(piece)
+                await self.pipe.send(piece)
             self.bytes_sent += len(piece)
             if len(content) >= spill.LARGE_BYTES:
                 spill.shed_now_and_then()
@@ -230,7 +187,7 @@ class _Conversation:
         content = bytearray()
         while True:
             async with asyncio.timeout(None if is_patient else IDLE_SECONDS):
-                piece = await self._pipe.receive()
+                piece = await self.pipe.receive()
             if content or not piece.startswith(_LAST):
                 content += memoryview(piece)[1:]
             if len(content) > max_bytes:

@@ -9,7 +9,6 @@ from typing import Any, assert_never
 from weakref import WeakValueDictionary
 
 import aiohttp
-from aiohttp import web
 from msgspec.structs import replace
 
 from tidepool.checkpoint.store import CopyStore
@@ -17,7 +16,7 @@ from tidepool.drivers.exit import offered_features
 from tidepool.drivers.interface import Runtime
 from tidepool.host.clock import WakingClock
 from tidepool.host.core import HostCore, effects, events
-from tidepool.host.inputs.cache import INPUTS_PATH, Inputs
+from tidepool.host.inputs.cache import Inputs
 from tidepool.host.inputs.shared_inputs import SharedInputs
 from tidepool.host.inspection.inspector import Inspector
 from tidepool.host.instance.last_saves import wait_for_last_saves
@@ -28,7 +27,6 @@ from tidepool.host.lending.throttle import Throttle
 from tidepool.host.mishaps import CoreFailed, Mishaps
 from tidepool.host.peers.copies import HostPeers
 from tidepool.host.peers.meetings import Meetings
-from tidepool.host.peers.old_peers import COPY_PATH, OldPeers
 from tidepool.host.servers.exports import Exports
 from tidepool.host.servers.link import ControllerLink
 from tidepool.host.servers.memory import Memory
@@ -97,12 +95,9 @@ class Agent:
         self._vault_line = vault.line
         self._shared = SharedInputs(meetings, self.spawn, throttle, self.link.send, mishaps)
         self._inputs = Inputs(
-            work / "inputs", http, vault, self.spawn, throttle, on_damage, core.offer.total.disk, self._shared
+            work / "inputs", vault, self.spawn, on_damage, core.offer.total.disk, self._shared
         )
-        self._old_peers = OldPeers(http)
-        self._peers = HostPeers(
-            meetings, self._old_peers, self.adapter, self.spawn, self.tell, throttle, self.link.send
-        )
+        self._peers = HostPeers(meetings, self.adapter, self.spawn, self.tell, throttle, self.link.send)
         self._services = Services(
             work,
             runtime,
@@ -146,9 +141,6 @@ class Agent:
         core, used = self._core, self.adapter.store.used()
         status = Status(core.reason, core.instances, used, self.link.is_connected, written, in_cgroups)
         return replace(status, unsafe=core.offer.unsafe)
-
-    def routes(self) -> list[web.RouteDef]:
-        return [web.get(COPY_PATH, self._old_peers.answer), web.get(INPUTS_PATH, self._inputs.answer)]
 
     def spawn(self, work: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
         task = self._group.create_task(work)

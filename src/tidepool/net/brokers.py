@@ -49,8 +49,7 @@ async def exchange(
                 if asks_leave:
                     asking = f"https://{address}{LEAVE_PATH}?size={len(body)}"
                     leave = await stack.enter_async_context(session.get(asking, server_hostname=server_name))
-                    if leave.status != 404:  # as a broker of 0.4.0 says
-                        body, asks_leave = await _with_leave(body, leave), False
+                    body, asks_leave = await _with_leave(body, leave), False
                 data, headers = body.then(renew_for), {"Content-Length": str(len(body))}
             else:
                 data, headers = io.BytesIO(body) if body else None, None

@@ -21,7 +21,7 @@ from tidepool.model.job import Checkpoint
 
 MAX_HAVE = 8
 MAX_FRAME_ROWS = 816  # of a delta, whose blocks may each have one changed page
-SHORT_FRAME_ROWS = 64  # of any other, and of any for a receiver of 0.4.0
+SHORT_FRAME_ROWS = 64  # of any other
 PLAIN_FRAME_PAGES = 816  # so that such a frame just fits in one message of the pipe
 MAX_REFERENCE_ROWS = 96
 MAX_FRAME_BYTES = 5 * 2**20  # and of every other message but an offer
@@ -47,7 +47,7 @@ class _Message(Struct, frozen=True, array_like=True, tag=True):
 class Have(_Message, frozen=True):
     format: int
     versions: Annotated[tuple[Checkpoint, ...], Meta(max_length=MAX_HAVE)]
-    # A sender of 0.4.0 looks for these.
+    # Nothing reads these two, but a peer of 0.5.1 finds the next field by its place.
     takes_short_pieces: bool = True
     takes_raw: bool = True
     frame_rows: Annotated[int, Meta(ge=SHORT_FRAME_ROWS)] = SHORT_FRAME_ROWS  # the most that it takes

@@ -15,15 +15,13 @@ from pathlib import Path
 from typing import NamedTuple
 from weakref import WeakKeyDictionary
 
-import aiohttp
-from aiohttp import web
 from msgspec.structs import replace
 
 from tidepool.checkpoint.errors import NoCopy
 from tidepool.checkpoint.restore.bundled import BundledFiles, unless_carried
 from tidepool.checkpoint.tree import remove_tree
 from tidepool.drivers.sandbox.software_links import laid_entries, lay_links
-from tidepool.files.blobs import DAMAGED_SUFFIX, MAX_BLOB_BYTES, BlobFolder
+from tidepool.files.blobs import DAMAGED_SUFFIX, BlobFolder
 from tidepool.files.bundle import Entry, read_index, read_manifest
 from tidepool.files.unpack import unpack
 from tidepool.host.inputs.opened_files import Pids
@@ -31,31 +29,22 @@ from tidepool.host.inputs.own_inputs import OwnInputs
 from tidepool.host.inputs.partial_bundles import PartialBundle
 from tidepool.host.inputs.shared_inputs import SharedInputs
 from tidepool.host.inputs.unpacked import Unpacked, disk_for, disk_of
-from tidepool.host.lending.throttle import Throttle
 from tidepool.host.servers.retry import with_retries
 from tidepool.host.servers.vault import VaultClient
 from tidepool.host.tasks import Spawn
 from tidepool.model.errors import Code, TidepoolError
-from tidepool.model.fleet import Peer
-from tidepool.model.formats import Format
 from tidepool.model.host_messages import UNGRANTED_RATE, Prepare, ShareInputs
-from tidepool.model.ids import Digest, HostName, JobId
+from tidepool.model.ids import Digest, JobId
 from tidepool.model.rows import spec_for
 from tidepool.model.spec import DATA_ENTRY, Bundle
 from tidepool.model.units import format_size
-from tidepool.net.http import require_member
-from tidepool.net.identity import Role, tls_name
 from tidepool.tasks import in_thread
 
-INPUTS_PATH = f"/v{Format.WIRE.version}/inputs"
-MAX_GUESTS = 4096  # permissions remembered for one bundle
 MAX_BUNDLES = 256
 MAKERS_AT_ONCE = 4
 # An unused bundle stays ten minutes, and longer if it is dear to fetch: six hours more for each GiB.
 KEEP_SECONDS = 600.0
 KEEP_SECONDS_A_BYTE = 6 * 3600 / 2**30
-PERMISSION_WAIT_SECONDS = 1.0
-_PEER_DEADLINE = aiohttp.ClientTimeout(connect=2.0, sock_read=5.0, total=120.0)
 
 
 class OverDiskLimit(TidepoolError):
@@ -85,7 +74,6 @@ class _Cached:
     folders: int = 0  # that are left of those, lent or idle
     unpacking: asyncio.Lock = field(default_factory=asyncio.Lock)
     filling: asyncio.Lock = field(default_factory=asyncio.Lock)
-    guests: OrderedDict[HostName, None] = field(default_factory=OrderedDict)
 
     @property
     def folder_bytes(self) -> int:
@@ -96,10 +84,8 @@ class Inputs:
     def __init__(
         self,
         folder: Path,
-        http: aiohttp.ClientSession,
         vault: VaultClient,
         spawn: Spawn,
-        throttle: Throttle | None = None,
         on_damage: Callable[[str], None] = lambda _: None,
         lent_disk: float = inf,
         shared: SharedInputs | None = None,
@@ -107,13 +93,10 @@ class Inputs:
         self._shared = shared
         self._lent_disk = lent_disk
         self._on_damage = on_damage
-        self._throttle = throttle or Throttle()
         self._folders = (folder / str(number) for number in count())  # never one that is being deleted
-        self._http = http
         self._vault = vault
         self._spawn = spawn
         self._cached: OrderedDict[Digest, _Cached] = OrderedDict()  # least recently used first
-        self._permitted = asyncio.Event()
         self._checking: WeakKeyDictionary[Unpacked, asyncio.Lock] = WeakKeyDictionary()
 
     async def unpack(self, order: Prepare, directory: Path) -> None:
@@ -314,31 +297,11 @@ class Inputs:
     def permit(self, order: ShareInputs) -> None:
         if self._shared and order.rendezvous:
             self._shared.share(order, self._read_for_guest)
-        elif cached := self._cached.get(order.bundle):
-            cached.guests[order.host] = None
-            if len(cached.guests) > MAX_GUESTS:
-                cached.guests.popitem(last=False)
-            self._permitted.set()
-            self._permitted.clear()
 
     async def _read_for_guest(self, bundle: Digest, blob: Digest) -> bytes:
         with suppress(KeyError, TidepoolError, OSError):
             return await in_thread(self._cached[bundle].blobs.get, blob)
         return b""
-
-    async def answer(self, request: web.Request) -> web.Response:
-        """To a host of 0.4.0."""
-        peer = require_member(request, Role.HOST)
-        cached = self._cached.get(request.query.get("bundle", ""))
-        if cached:
-            with suppress(TimeoutError, TidepoolError, OSError):
-                async with asyncio.timeout(PERMISSION_WAIT_SECONDS):
-                    while peer.name not in cached.guests:
-                        await self._permitted.wait()
-                blob = await in_thread(cached.blobs.get, request.query.get("blob", ""))
-                await self._throttle.up.admit(len(blob))
-                return web.Response(body=blob)
-        raise web.HTTPNotFound(text="This host shares no such blob with you.")
 
     @asynccontextmanager
     async def _using_part(self, job: JobId, bundle: Bundle) -> AsyncIterator[PartialBundle]:
@@ -367,17 +330,9 @@ class Inputs:
     async def _download(
         self, order: Prepare, bundle: Bundle, cached: _Cached, only_index: bool = False
     ) -> None:
-        peers = [peer for peer in order.nearby if peer.address and not order.rendezvous]
-
         async def from_nearby(digest: Digest) -> bytes | None:
             if self._shared and (blob := await self._shared.fetch(order, bundle.digest, digest)):
                 return blob
-            for peer in peers.copy():
-                if blob := await self._fetch(peer, bundle, digest):
-                    await self._throttle.down.admit(len(blob))
-                    return blob
-                with suppress(ValueError):
-                    peers.remove(peer)
             if not (order.from_vault or only_index or bundle.size < UNGRANTED_RATE):
                 raise NoCopy("neither this host nor the one named has the job's inputs any more")
             return None
@@ -397,19 +352,6 @@ class Inputs:
                 self._on_damage(f"the cached files of job {order.job}")
         if self._shared and not only_index:
             self._shared.has_arrived(order, bundle.digest)
-
-    async def _fetch(self, peer: Peer, bundle: Bundle, digest: Digest) -> bytes | None:
-        with suppress(OSError, aiohttp.ClientError):
-            async with self._http.get(
-                f"https://{peer.address}{INPUTS_PATH}",
-                params={"bundle": bundle.digest, "blob": digest},
-                server_hostname=tls_name(Role.HOST, peer.name),
-                timeout=_PEER_DEADLINE,
-                allow_redirects=False,
-            ) as response:
-                if response.status == 200 and 0 < (response.content_length or 0) <= MAX_BLOB_BYTES:
-                    return await response.read()
-        return None
 
 
 def data_in(folder: Path) -> Path:

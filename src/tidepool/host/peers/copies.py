@@ -16,7 +16,6 @@ from tidepool.checkpoint.exchange import Bounds
 from tidepool.host.core.events import TransferEnded
 from tidepool.host.lending.throttle import Throttle
 from tidepool.host.peers.meetings import Meetings, Unreachable
-from tidepool.host.peers.old_peers import OldPeers, open_pipe
 from tidepool.host.peers.stream import Stream, open_stream
 from tidepool.host.store_adapter import StoreAdapter
 from tidepool.host.tasks import Spawn, Tell
@@ -46,7 +45,6 @@ class HostPeers:
     def __init__(
         self,
         meetings: Meetings,
-        old_peers: OldPeers,
         adapter: StoreAdapter,
         spawn: Spawn,
         tell: Tell,
@@ -54,7 +52,6 @@ class HostPeers:
         report: Callable[[TransferFailed], None],
     ) -> None:
         self._meetings = meetings
-        self._old_peers = old_peers
         self._adapter = adapter
         self._spawn = spawn
         self._tell = tell
@@ -94,15 +91,12 @@ class HostPeers:
         """The core hears of the end before the connection is closed, which may take a while."""
         order, pacer = session.order, session.pacer
         if order.rendezvous is None:
-            socket = await self._old_peers.connect(order, session.sending, session.task)
-            async with open_pipe(socket, pacer, self._throttle) as pipe:
-                self._end(session, await self._move(session, pipe, None))
-            return
+            raise Unreachable("it is older than 0.5.1")
         line = await self._meetings.meet(session.peer, order.rendezvous, leads=session.sending)
         async with open_stream(line, pacer, self._throttle, transfer.MAX_MESSAGE_BYTES) as stream:
             watch = asyncio.create_task(self._keep_measuring(session, stream))
             try:
-                self._end(session, await self._move(session, stream, stream))
+                self._end(session, await self._move(session, stream))
             finally:
                 watch.cancel()
 
@@ -114,9 +108,7 @@ class HostPeers:
             if report := crawl_report(session.order, session.pacer.rate, size, seconds):
                 self._report(report)
 
-    async def _move(
-        self, session: _Session, pipe: transfer.Pipe, bulk: Stream | None
-    ) -> TransferFault | None:
+    async def _move(self, session: _Session, pipe: Stream) -> TransferFault | None:
         order, store = session.order, self._adapter.store
         await self._adapter.open_for(order.job)
         if order.in_memory and not session.sending:
@@ -126,11 +118,9 @@ class HostPeers:
         try:
             with self._adapter.noticing_damage(order.job):
                 if session.sending:
-                    await transfer.send(
-                        store, order.job, order.checkpoint, pipe, lambda: session.pacer.rate, bulk
-                    )
+                    await transfer.send(store, order.job, order.checkpoint, pipe, lambda: session.pacer.rate)
                 else:
-                    await transfer.receive(store, order.job, order.checkpoint, pipe, bounds, bulk)
+                    await transfer.receive(store, order.job, order.checkpoint, pipe, bounds)
         except (TransferError, OSError) as error:
             session.needs = error.needs if isinstance(error, TransferError) else 0
             outgrew = f"outgrew its estimate of {order.size} bytes, and will resume for up to {session.needs}"

@@ -37,7 +37,7 @@ class _Kind(IntEnum):
 
 
 class Stream:
-    """Both the `Pipe` and the `Bulk` of `checkpoint.transfer`. Made by `open_stream`."""
+    """The `Pipe` of `checkpoint.transfer`. Made by `open_stream`."""
 
     def __init__(self, line: SecureSocket, pacer: Pacer, throttle: Throttle, max_message_bytes: int) -> None:
         # A record leaves whole, so time that is spent waiting within one is the network's doing alone.
