@@ -21,4 +21,4 @@ Not sending it to old controllers would have left a gap in their lists.
 **Cost.** A restore waits for more controllers, even one that joined and was never started. So does the recovery of a halted pool: a test in `tests/acceptance/test_lost_servers.py`
 kills a controller that served in the lost writes, and now has to revoke it, as the manual says.
 
-**Tests.** `test_a_review_waits_for_a_controller_that_joined_since_the_backup` and `test_a_controller_that_is_not_yet_upgraded_keeps_all_that_a_review_needs` in `tests/broker_core/test_core_withdrawal_log.py`.
+**Tests.** `test_a_review_waits_for_a_controller_that_joined_since_the_backup` and `test_a_controller_that_is_not_yet_upgraded_keeps_all_that_a_review_needs` in `tests/broker_core/test_core_revocation_log.py`.

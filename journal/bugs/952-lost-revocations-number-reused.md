@@ -11,4 +11,4 @@ The same mistake was in a revocation on a disk that is not yet confirmed: if the
 
 **Limit.** The log forgets all but the latest 4,000. If as many are made between the restore and the administrator's first request, the client's number passes for a forgotten one.
 
-**Tests.** The first and third in `tests/broker_core/test_core_withdrawal_log.py`.
+**Tests.** The first and third in `tests/broker_core/test_core_revocation_log.py`.

@@ -18,4 +18,4 @@ the empty list that was left had no gap, and a restore silently undid cancellati
 
 **Cost.** A review and its repeats can fork that chain, so a controller whose list is full of later withdrawals no longer covers a review: the limit is 3,999 where it was 4,000. A skip that f0639de made after the backup still looks like a gap, as it did there.
 
-**Tests.** The second in `tests/broker_core/test_core_withdrawal_log.py`. The fourth and fifth passed before, and guard the new rule. The last three are for the wrong turn.
+**Tests.** The second in `tests/broker_core/test_core_revocation_log.py`. The fourth and fifth passed before, and guard the new rule. The last three are for the wrong turn.

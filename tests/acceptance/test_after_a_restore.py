@@ -42,9 +42,9 @@ def refusal(client_file):
     return ""
 
 
-def has_heard_of(world, withdrawn):
+def has_heard_of(world, revoked):
     path = world.node(SITE) / "data/withdrawals.json"
-    return path.exists() and withdrawn in path.read_text()
+    return path.exists() and revoked in path.read_text()
 
 
 def retire_admin(world, tidepool, *heirs):

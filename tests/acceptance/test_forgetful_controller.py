@@ -13,7 +13,7 @@ from tidepool.site.stamp_file import StampFile
 
 
 @pytest.mark.parametrize("loss", ["rot", "one file", "its disk"])
-def test_no_stamp_vouches_for_a_controller_that_lost_its_withdrawals(up, loss):
+def test_no_stamp_vouches_for_a_controller_that_lost_its_revocations(up, loss):
     world = up()
     (ada := world.folder / "ada.toml").write_text(world.run("token", "user", "ada").stdout)
     data = world.node(SITE) / "data"

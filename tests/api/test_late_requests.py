@@ -99,7 +99,7 @@ def test_what_a_command_gave_up_on_does_not_follow_the_next_command(ada, delays)
 
 
 @pytest.mark.parametrize("gives_up", [False, True])
-def test_withdrawn_access_stays_withdrawn(admin, ada, delays, gives_up):
+def test_revoked_access_stays_revoked(admin, ada, delays, gives_up):
     name = ada.me().name
     for grant in (lambda c: c.admin.add_token(name), lambda c: c.admin.set_user(name, admin=True)):
         delays.give_up_on(admin.config, grant) if gives_up else grant(admin)

@@ -42,7 +42,7 @@ HOSTS = {campus: [f"{campus}-{lab}{n}" for lab in "abc" for n in "12"] for campu
 
 
 def restore_with_north(fate):
-    """A job has been saved since the backup. All but its holders are back, and south has every withdrawal."""
+    """A job has been saved since the backup. All but its holders are back, and south has every revocation."""
     pool = Witnessed()
     backup, array = list(pool.ledger.items()), pool.array
     job = pool.open("north", 3)[-1]
@@ -50,7 +50,7 @@ def restore_with_north(fate):
     save, stamp = CommittedSave(pool.record(job).saved, pool.record(job).output), pool.core.stamp()
     pool.ledger = dict(_recovered(backup, [], 0))
     pool.restart()
-    hello = site.SiteHello("north:1", None if fate == "wiped" else stamp, withdrawals=(), was_away=True)
+    hello = site.SiteHello("north:1", None if fate == "wiped" else stamp, revocations=(), was_away=True)
     if fate == "revoked":
         pool.core.members.revoke("north-site")
     elif fate == "served by another restore":

@@ -92,7 +92,7 @@ def revoke_unheard_and_restore(*, was_away):
         pool.disconnect(campus)
     pool.core.accounts.revoke("bob")
     pool.flush()
-    given, pool.ledger = (pool.core.stamp(), pool.core.trust.last_withdrawal), dict(_recovered(backup, [], 0))
+    given, pool.ledger = (pool.core.stamp(), pool.core.trust.last_revocation), dict(_recovered(backup, [], 0))
     pool.restart()
     for campus in ("north", "south"):
         hello = hello_of(campus, stamp, (), was_away=was_away)
@@ -126,7 +126,7 @@ def test_an_administrator_who_calls_before_the_controllers_is_heard_after_them_u
         pool.disconnect(campus)
     pool.core.accounts.revoke("ada")
     pool.flush()
-    given, pool.ledger = (pool.core.stamp(), pool.core.trust.last_withdrawal), dict(_recovered(backup, [], 0))
+    given, pool.ledger = (pool.core.stamp(), pool.core.trust.last_revocation), dict(_recovered(backup, [], 0))
     pool.restart()
     pool.wait(1)
     pool.core.trust.hear_client("bob-token", *given)
@@ -155,10 +155,10 @@ def test_a_review_hears_old_administrators_after_the_controllers_and_serves_only
     accounts = pool.core.accounts
     for campus in ("north", "south"):
         pool.wait(1)
-        assert is_admin(pool, accounts.rescue_token) and not accounts.may_report_withdrawals("bob-token")
+        assert is_admin(pool, accounts.rescue_token) and not accounts.may_report_revocations("bob-token")
         hello = hello_of(campus, stamp, pool.kept[campus], was_away=True)
         pool.links[campus] = pool.core.sites.connect(f"{campus}-site", hello)
-    assert accounts.may_report_withdrawals("bob-token") and not accounts.may_report_withdrawals("ada-token")
+    assert accounts.may_report_revocations("bob-token") and not accounts.may_report_revocations("ada-token")
     for token in ("admin-token", "bob-token"):
         pool.core.trust.hear_administrator(None, 0, may_end=accounts.may_end_review(token))
         refused(Code.UNAVAILABLE, accounts.authenticate, token)
@@ -263,7 +263,7 @@ def test_a_demoted_token_cannot_stop_the_pool_again_with_a_higher_count():
         pool.core.trust.hear_client("bob-token", stamp, count)
         assert bool(pool.core.trust.explain()) == reopens
         pool.core.trust.accept()
-    assert pool.core.trust.last_withdrawal < 10**12
+    assert pool.core.trust.last_revocation < 10**12
 
 
 def test_only_an_administrator_sees_whose_job_a_host_has_damaged():

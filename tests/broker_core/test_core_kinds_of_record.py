@@ -9,8 +9,8 @@ from tidepool.broker.core.recovery import merging
 from tidepool.broker.core.schema import Submission, Table
 from tidepool.broker.vault.namespace import Section
 from tidepool.model.job import JobRecord
+from tidepool.model.revocations import Revoked
 from tidepool.model.views import UserRequest
-from tidepool.model.withdrawals import Withdrawn
 
 KEPT = "as in the backup"
 OURS = "as in the pool that went on"
@@ -42,7 +42,7 @@ SECTIONS = {
     "inputs": ("exported checkpoints are salvaged", "kept under skipped numbers"),
     "ledger": ("read into the backup's ledger", "read with the ledger that names it"),
 }
-WITHDRAWALS = {
+REVOCATIONS = {
     "job join tokens admin": ("repeated", "repeated"),
     "member": ("the latest for each name is repeated", "repeated, unless it is of a server"),
 }
@@ -75,7 +75,7 @@ JOBS = {
 KINDS = {
     "tables": (Table, TABLES),
     "sections": (Section, SECTIONS),
-    "withdrawals": (Withdrawn, WITHDRAWALS),
+    "withdrawals": (Revoked, REVOCATIONS),
     "submissions": (Submission.__struct_fields__, SUBMISSIONS),
     "jobs": (JobRecord.__struct_fields__, JOBS),
 }

@@ -58,7 +58,7 @@ def test_a_demoted_token_stops_the_pool_only_with_the_count_that_it_was_given():
 
     def call(given, shown):
         signed = pool.core.signer.counted(stamp, given)
-        return Call(None, None, "bob-token", False, None, "", signed, last_withdrawal=shown)._user(pool.core)
+        return Call(None, None, "bob-token", False, None, "", signed, last_revocation=shown)._user(pool.core)
 
     assert call(last - 1, last) == "bob"
     assert "repeat any lost `revoke`" in refused(Code.UNAVAILABLE, call, last, last)

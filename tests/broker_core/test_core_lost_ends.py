@@ -218,7 +218,7 @@ def lose_a_release(pool, job, *, is_salvaged=False):
     backup = list(pool.ledger.items())
     pool.core.control.release("ada", job, ReleaseRequest(cores=2, time_limit=3600.0))
     pool.flush()
-    hello = hello_of("north", pool.core.stamp(), pool.core._outbox.withdrawals.values())
+    hello = hello_of("north", pool.core.stamp(), pool.core._outbox.revocations.values())
     if is_salvaged:
         roll_forward(pool, backup)
     else:

@@ -68,7 +68,7 @@ def test_a_cancellation_that_the_next_leader_finishes_is_logged(monkeypatch):
     monkeypatch.setattr(outbox, "CUT_AT_WRITES", 5)
     leader.core.control.cancel("ada", array)
     leader.die_after_one_write()
-    logged = leader.core._outbox.withdrawals.values()
+    logged = leader.core._outbox.revocations.values()
     assert [cancellations.parse(each.name)[:2] for each in logged] == [("ada", array)]
 
 
@@ -81,7 +81,7 @@ def test_a_cancellation_whose_log_is_cut_short_is_still_logged_as_a_whole(monkey
     monkeypatch.setattr(cancellations, "OUTPUTS_IN_A_NAME", 1)
     leader.core.control.cancel("ada", array)
     leader.die_after_one_write()
-    logged = leader.core._outbox.withdrawals.values()
+    logged = leader.core._outbox.revocations.values()
     assert [cancellations.parse(each.name)[2].is_last for each in logged] == [False, True]
 
 

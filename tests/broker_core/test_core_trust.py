@@ -19,7 +19,7 @@ from tidepool.model.views import JoinGrant, Role, UserRequest
 
 def hello_of(campus, stamp, kept, **more):
     own = stamp.sequence if stamp else 0
-    return site.SiteHello(f"{campus}:1", stamp, withdrawals=tuple(kept), own_sequence=own, **more)
+    return site.SiteHello(f"{campus}:1", stamp, revocations=tuple(kept), own_sequence=own, **more)
 
 
 class Witnessed(Pool):
@@ -45,9 +45,9 @@ class Witnessed(Pool):
             super()._deliver(link, message)
             return
         (campus,) = (campus for campus, each in self.links.items() if each == link)
-        self.kept[campus] += message.withdrawals
+        self.kept[campus] += message.revocations
 
-    def withdraw_and_restore(self):
+    def revoke_and_restore(self):
         backup = list(self.ledger.items())
         self.core.control.cancel("ada", self.unwanted)
         self.core.control.cancel("ada", f"{self.array}.1")
@@ -62,9 +62,9 @@ class Witnessed(Pool):
         return stamp
 
 
-def test_controllers_give_back_what_was_withdrawn_after_a_backup():
+def test_controllers_give_back_what_was_revoked_after_a_backup():
     pool = Witnessed()
-    stamp = pool.withdraw_and_restore()
+    stamp = pool.revoke_and_restore()
     pool.connect("north", stamp=stamp)
     assert "waits for south-site" in refused(Code.UNAVAILABLE, pool.core.accounts.authenticate, "bob-token")
     assert not pool.routes
@@ -81,7 +81,7 @@ def test_controllers_give_back_what_was_withdrawn_after_a_backup():
 @pytest.mark.parametrize("memory", ["wiped", "with a gap"])
 def test_with_no_witness_nothing_runs_and_nobody_is_let_in_without_the_administrator(memory):
     pool = Witnessed()
-    stamp = pool.withdraw_and_restore()
+    stamp = pool.revoke_and_restore()
     for kept in pool.kept.values():
         del kept[: 1 if memory == "with a gap" else None]
     pool.connect("north", "south", stamp=stamp if memory == "with a gap" else None)
@@ -110,9 +110,9 @@ def test_failovers_drop_no_usage_and_count_none_twice():
     assert ada.slot_seconds == 30 + 70 + 5 + 2
 
 
-def test_a_withdrawal_is_given_back_even_after_the_administrator_has_gone_on_without_it():
+def test_a_revocation_is_given_back_even_after_the_administrator_has_gone_on_without_it():
     pool = Witnessed()
-    stamp = pool.withdraw_and_restore()
+    stamp = pool.revoke_and_restore()
     pool.core.trust.accept()
     assert pool.core.accounts.authenticate("ada-token")
     pool.connect("north", stamp=stamp)
@@ -302,7 +302,7 @@ def test_a_task_that_started_in_lost_writes_counts_as_started(ends_first, monkey
 
 def test_a_revocation_during_the_review_takes_no_lost_ones_number():
     pool = Witnessed()
-    stamp = pool.withdraw_and_restore()
+    stamp = pool.revoke_and_restore()
     pool.core.members.revoke("south-site")
     pool.connect("north", stamp=stamp)
     assert pool.record(pool.unwanted).state is JobState.CANCELLED

@@ -17,7 +17,7 @@ from tidepool.host.servers.memory import Known, Memory
 from tidepool.model.errors import TidepoolError
 from tidepool.model.formats import Format
 from tidepool.model.job import Stamp
-from tidepool.model.withdrawals import Withdrawn
+from tidepool.model.revocations import Revoked
 from tidepool.net.identity import Role
 from tidepool.node import spares
 from tidepool.node.checked_file import write_checked
@@ -175,7 +175,7 @@ async def run_briefly(file, stamp=None):
 async def test_a_controllers_old_stamp_never_vouches_for_an_emptied_list(tmp_path, monkeypatch, error):
     monkeypatch.setattr(stamp_file, "WRITE_EVERY_SECONDS", 0.01)
     path, stamp = tmp_path / "withdrawals.json", Stamp(7, "term", "mac")
-    revocation = Signer(bytes(32)).withdrawal(1, Withdrawn.USER_TOKENS, "ada", 0)
+    revocation = Signer(bytes(32)).revocation(1, Revoked.USER_TOKENS, "ada", 0)
     (file := StampFile(tmp_path)).keep([revocation])
     await run_briefly(file, stamp)
     if error == "lasts":
@@ -184,10 +184,10 @@ async def test_a_controllers_old_stamp_never_vouches_for_an_emptied_list(tmp_pat
         file = StampFile(tmp_path)
     await run_briefly(file)  # no broker answers
     file = StampFile(tmp_path)
-    assert (file.stored, file.withdrawals) == ((stamp, (revocation,)) if error == "passes" else (None, ()))
+    assert (file.stored, file.revocations) == ((stamp, (revocation,)) if error == "passes" else (None, ()))
     file.keep([revocation])
     await run_briefly(file, stamp)
-    assert (StampFile(tmp_path).stored, StampFile(tmp_path).withdrawals) == (stamp, (revocation,))
+    assert (StampFile(tmp_path).stored, StampFile(tmp_path).revocations) == (stamp, (revocation,))
 
 
 def test_a_folder_is_marked_while_another_thread_renews_its_markers_link(tmp_path, monkeypatch):

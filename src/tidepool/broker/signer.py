@@ -20,8 +20,8 @@ from tidepool.model.job import (
     Stream,
 )
 from tidepool.model.platforms import Platform
+from tidepool.model.revocations import Revocation, Revoked
 from tidepool.model.spec import Bundle
-from tidepool.model.withdrawals import Withdrawal, Withdrawn
 
 SECRET_BYTES = 32
 
@@ -61,17 +61,17 @@ class Signer:
     def stamp(self, sequence: int, term: str) -> Stamp:
         return Stamp(sequence, term, self._mac("stamp", sequence, term))
 
-    def counted(self, stamp: Stamp, last_withdrawal: int) -> Stamp:
+    def counted(self, stamp: Stamp, last_revocation: int) -> Stamp:
         """A client's, whose MAC covers that count too."""
-        return replace(stamp, mac=self._mac("stamp", stamp.sequence, stamp.term, last_withdrawal))
+        return replace(stamp, mac=self._mac("stamp", stamp.sequence, stamp.term, last_revocation))
 
-    def without_count(self, shown: Stamp, last_withdrawal: int) -> Stamp:
+    def without_count(self, shown: Stamp, last_revocation: int) -> Stamp:
         """One that is false, or from an earlier release, stays as it is."""
-        is_ours = _same(shown.mac, self.counted(shown, last_withdrawal).mac)
+        is_ours = _same(shown.mac, self.counted(shown, last_revocation).mac)
         return self.stamp(shown.sequence, shown.term) if is_ours else shown
 
-    def withdrawal(self, number: int, kind: Withdrawn, name: str, after: int) -> Withdrawal:
-        return Withdrawal(number, kind, name, self._withdrawal_mac(number, kind, name, str(after)))
+    def revocation(self, number: int, kind: Revoked, name: str, after: int) -> Revocation:
+        return Revocation(number, kind, name, self._revocation_mac(number, kind, name, str(after)))
 
     def rescue_token(self, number: int) -> str:
         return self._mac("administrator", number)
@@ -85,9 +85,9 @@ class Signer:
     def made_forwarding_mark(self, mark: str) -> bool:
         return mark.isascii() and _same(mark, self.forwarding_mark(mark.partition("/")[0]))
 
-    def made_withdrawal(self, shown: Withdrawal) -> bool:
+    def made_revocation(self, shown: Revocation) -> bool:
         return _same(
-            shown.mac, self._withdrawal_mac(shown.number, shown.kind, shown.name, shown.named_before)
+            shown.mac, self._revocation_mac(shown.number, shown.kind, shown.name, shown.named_before)
         )
 
     def made_segment(self, job: JobId, receipt: SegmentReceipt, series: int = 0) -> bool:
@@ -101,7 +101,7 @@ class Signer:
     def made_stamp(self, stamp: Stamp) -> bool:
         return _same(stamp.mac, self.stamp(stamp.sequence, stamp.term).mac)
 
-    def _withdrawal_mac(self, number: int, kind: Withdrawn, name: str, after: str) -> str:
+    def _revocation_mac(self, number: int, kind: Revoked, name: str, after: str) -> str:
         facts = ("withdrawal", number, kind, name)
         return f"{after}/{self._mac(*facts, after)}" if after else self._mac(*facts)
 

@@ -9,8 +9,8 @@ from tidepool.model.host_messages import Beat, JobOrder, JobReport, Message
 from tidepool.model.ids import Address, CampusName, HostName, JobId, LabName, Ticket
 from tidepool.model.job import Checkpoint, CommittedSave, Ending, JobRecord, JobState, Proposal, Stamp
 from tidepool.model.network import NetworkReport
+from tidepool.model.revocations import Revocation
 from tidepool.model.spec import JobSpec, Origin, Resources
-from tidepool.model.withdrawals import Withdrawal
 
 MOST_MISFITS = 8  # on one campus
 SITE_BEAT_SECONDS = 0.5
@@ -170,7 +170,8 @@ class Witness(Message, frozen=True):
     """Going up, the stamp that a host has shown, ahead of all else that it said. Going down, the latest."""
 
     stamp: Stamp
-    withdrawals: tuple[Withdrawal, ...] = ()  # going down, for the controller to keep
+    # Going down, for the controller to keep.
+    revocations: tuple[Revocation, ...] = field(default=(), name="withdrawals")
     ends: dict[JobId, int] = field(default_factory=dict)  # going up, its `Hello`'s from before a recovery
 
 
@@ -240,12 +241,13 @@ class KnownSave(Struct, frozen=True, array_like=True):
 class SiteHello(Message, frozen=True):
     address: Address  # where hosts reach this controller
     stamp: Stamp | None  # the highest that it has seen
-    withdrawals: tuple[Withdrawal, ...] | None = None  # all that it has kept; None if it keeps none
+    # All that it has kept; None if it keeps none.
+    revocations: tuple[Revocation, ...] | None = field(default=None, name="withdrawals")
     is_new: bool = False  # it has met no host since it started, so its disk may be as old as the brokers'
     run: str = ""  # new with each start of its process
     saves: tuple[KnownSave, ...] = ()
     was_away: bool = False  # stopped or paused, since a broker last let it in
-    own_sequence: int = 0  # of the latest stamp that came with its withdrawals, and not by a host
+    own_sequence: int = 0  # of the latest stamp that came with its revocations, and not by a host
     has_relay: bool = False  # always true, and a leader of 0.5.1 looks for it
     inside: Address | None = None  # see `Member`
     is_forwarded: bool = False  # its address is a NAT's

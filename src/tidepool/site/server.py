@@ -350,10 +350,10 @@ class Controller:
                 self._searching.clear()
 
         channel.on_life(heard)
-        withdrawals, own = self._stamp_file.withdrawals, self._core.stamp or self._stamp_file.vouching
+        revocations, own = self._stamp_file.revocations, self._core.stamp or self._stamp_file.vouching
         hello = replace(
             self._core.greet_broker(),
-            withdrawals=withdrawals,
+            revocations=revocations,
             run=self._run,
             inside=self._place[0],
             is_forwarded=self._place[1],
@@ -373,7 +373,7 @@ class Controller:
                     elif message.wants_answer:
                         channel.send(Beat(SITE_BEAT_SECONDS))
                     if isinstance(message, Witness):
-                        self._stamp_file.keep(message.withdrawals)
+                        self._stamp_file.keep(message.revocations)
                     if isinstance(message, Roster):
                         self.known.learn(message.brokers)
                         self.known.learn_inside(message.inside.get(self._campus, {}))

@@ -41,7 +41,7 @@ class Call:
     linger: float = 0.0  # to which a wait is drawn out
     departures: Departures | None = None
     change_id: ChangeId | None = None
-    last_withdrawal: int = 0  # when its stamp was given
+    last_revocation: int = 0  # when its stamp was given
     date: Date = field(default_factory=Date)
     brokers_in_touch: Callable[[], Mapping[str, bool]] = dict
     answer_headers: dict[str, str] = field(default_factory=dict)
@@ -107,10 +107,10 @@ class Call:
         )
 
     def _user(self, core: BrokerCore) -> UserName:
-        if stamp := self.stamp and core.signer.without_count(self.stamp, self.last_withdrawal):
+        if stamp := self.stamp and core.signer.without_count(self.stamp, self.last_revocation):
             core.trust.refuse_other_recovery(stamp)
             core.sites.witness(stamp)
             core.require_running()
         if core.trust.has_recovered:
-            core.trust.hear_client(self.token, stamp, self.last_withdrawal)
+            core.trust.hear_client(self.token, stamp, self.last_revocation)
         return core.accounts.acting_user(self.token, self.as_user, self.needs_admin)

@@ -21,9 +21,9 @@ from tidepool.broker.api.requests import (
     linger_of,
     refuse_if_abandoned,
     refuse_other_sites,
+    revocation_shown,
     stamp_shown,
     subject_of,
-    withdrawal_shown,
 )
 from tidepool.broker.api.signs_of_life import SignsOfLife
 from tidepool.broker.api.throttle import Throttle
@@ -71,7 +71,7 @@ def api_routes(
                     linger,
                     departures,
                     change_id,
-                    withdrawal_shown(request),
+                    revocation_shown(request),
                     date_of(request),
                     brokers_in_touch,
                 )
@@ -100,5 +100,5 @@ def api_routes(
 
 
 def _for_client(stamp: Stamp, core: BrokerCore) -> str:
-    last = core.trust.last_withdrawal
+    last = core.trust.last_revocation
     return f"{stamp.sequence}/{stamp.term}/{core.signer.counted(stamp, last).mac}/{last}"

@@ -49,7 +49,7 @@ def stamp_shown(request: web.Request) -> Stamp | None:
     return Stamp(int(parts[1]), parts[2], parts[3]) if parts else None
 
 
-def withdrawal_shown(request: web.Request) -> int:
+def revocation_shown(request: web.Request) -> int:
     parts = re.fullmatch(STAMP_FORM, request.headers.get(STAMP_HEADER, ""))
     return int(parts[4] or 0) if parts else 0
 

@@ -24,7 +24,7 @@ from tidepool.broker.replication.storage import Storage, set_aside_name
 from tidepool.broker.vault.disk import Disk
 from tidepool.broker.vault.namespace import Namespace
 from tidepool.model.errors import Code, TidepoolError
-from tidepool.model.withdrawals import Withdrawal
+from tidepool.model.revocations import Revocation
 from tidepool.node.folder import Layout
 
 UNREADABLE = (TidepoolError, LedgerDamaged, OSError)
@@ -39,7 +39,7 @@ class OldLedger(NamedTuple):
 class Rolled:
     records: list[Record]
     folders: list[Path] = field(default_factory=list)  # whose ledgers are in `records`
-    owed: list[Withdrawal] = field(default_factory=list)  # made in other ledgers, and to be repeated
+    owed: list[Revocation] = field(default_factory=list)  # made in other ledgers, and to be repeated
     used_sequence: int = 0  # by any ledger that was read
     warnings: list[str] = field(default_factory=list)
 
@@ -60,7 +60,7 @@ async def roll_forward(backup: list[Record], folders: Sequence[Path], scratch: P
             try:
                 sound.append(OldLedger(folder, await _with_cold_files(records, folders)))
             except UNREADABLE:
-                rolled.owed += _logged_in(own, Table.WITHDRAWAL)
+                rolled.owed += _logged_in(own, Table.REVOCATION)
                 rolled.warnings.append(
                     f"Part of the ledger in {folder} was in the vault, and no folder has it. Only its "
                     "cancellations and revocations are kept."
@@ -110,8 +110,8 @@ def _last_id(records: list[Record]) -> int:
     return LedgerRows(records).row(Table.COUNTER, SUBMISSION_COUNTER, int) or 0
 
 
-def _logged_in(records: list[Record], table: Table) -> list[Withdrawal]:
-    return [each for _, each in LedgerRows(records).rows(table, Withdrawal)]
+def _logged_in(records: list[Record], table: Table) -> list[Revocation]:
+    return [each for _, each in LedgerRows(records).rows(table, Revocation)]
 
 
 async def _ledgers_in(folder: Path, scratch: Path, warnings: list[str]) -> list[list[Record]]:

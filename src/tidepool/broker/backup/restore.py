@@ -28,7 +28,7 @@ from tidepool.broker.backup.summary import Summary, summarise
 from tidepool.broker.core import recover
 from tidepool.broker.core.accounts.storage import LOST_JOBS
 from tidepool.broker.core.jobs.records import SUBMISSION_COUNTER
-from tidepool.broker.core.outbox import WITHDRAWAL_COUNTER
+from tidepool.broker.core.outbox import REVOCATION_COUNTER
 from tidepool.broker.core.recovery.acceptance import NUMBERS_PER_ERA
 from tidepool.broker.core.recovery.trust import review_of
 from tidepool.broker.core.schema import ONLY, Halt, Inputs, LedgerRows, SkippedNumbers, Table
@@ -47,8 +47,8 @@ from tidepool.durable import write_file
 from tidepool.files import blobs
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.job import EPOCHS_PER_ERA, FINAL_STATES, SEQUENCES_PER_ERA
+from tidepool.model.revocations import Revocation
 from tidepool.model.views import Member, Role
-from tidepool.model.withdrawals import Withdrawal
 from tidepool.net.addresses import split_address
 from tidepool.node.create import complete, has_files, write_key
 from tidepool.node.enrolment import Enrolled
@@ -302,7 +302,7 @@ def _recovered(
 
 
 def _with_new_token(
-    records: list[Record], signer: Signer, revokes_others: bool, owed: Sequence[Withdrawal] = ()
+    records: list[Record], signer: Signer, revokes_others: bool, owed: Sequence[Revocation] = ()
 ) -> tuple[list[Record], str]:
     core = (editor := LedgerEditor(records, signer)).core
     core.trust.issue_admin_token()
@@ -317,7 +317,7 @@ def _with_skip(records: list[Record]) -> list[Record]:
     """A restore of another backup may have had this era, and a stamp says so only once a node connects."""
     ledger, skip = LedgerRows(records), secrets.randbelow(NUMBERS_PER_ERA // 2)
     changes = {Table.FLOORS.key(ONLY): msgspec.msgpack.encode(replace(ledger.floors(), skip=skip))}
-    for counter in (SUBMISSION_COUNTER, WITHDRAWAL_COUNTER):
+    for counter in (SUBMISSION_COUNTER, REVOCATION_COUNTER):
         last = ledger.row(Table.COUNTER, counter, int) or 0
         changes[Table.COUNTER.key(counter)] = msgspec.msgpack.encode(last + skip)
         if counter == SUBMISSION_COUNTER:

@@ -68,7 +68,7 @@ class ForgottenError(TidepoolError):
 
 
 class Callers:
-    def __init__(self, snapshot: LedgerRows, outbox: Outbox, clock: Clock) -> None:
+    def __init__(self, ledger: LedgerRows, outbox: Outbox, clock: Clock) -> None:
         self._outbox = outbox
         self._clock = clock
         self._last: defaultdict[UserName, OrderedDict[str, LastChange]] = defaultdict(OrderedDict)
@@ -80,7 +80,7 @@ class Callers:
         self._oldest_mark = outbox.position
         self._marked = 0
         self.soon_forgotten = 0  # marks before this position
-        for name, last in sorted(snapshot.rows(Table.CALLER, LastChange), key=lambda row: row[1].position):
+        for name, last in sorted(ledger.rows(Table.CALLER, LastChange), key=lambda row: row[1].position):
             user, _, caller = name.partition("/")
             self._remember(user, caller, last)
             self._crowded_out[user] = max(self._crowded_out[user], last.crowded_out)

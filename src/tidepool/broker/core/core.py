@@ -68,15 +68,15 @@ class BrokerCore:
     ) -> None:
         settings = settings or Settings()
         self.signer = signer
-        snapshot = LedgerRows(pairs)
+        ledger = LedgerRows(pairs)
         queue: FairQueue[Demand] = FairQueue()
         clock = self._clock = Clock(now, wall)
-        outbox = self._outbox = Outbox(snapshot, term, signer, clock)
-        audit = self.audit = Audit(snapshot, outbox, clock)
-        tokens = Tokens(snapshot, outbox, audit, clock)
-        groups = self.groups = Groups(snapshot, outbox, audit, queue.set_group_shares)
+        outbox = self._outbox = Outbox(ledger, term, signer, clock)
+        audit = self.audit = Audit(ledger, outbox, clock)
+        tokens = Tokens(ledger, outbox, audit, clock)
+        groups = self.groups = Groups(ledger, outbox, audit, queue.set_group_shares)
         accounts = self.accounts = Accounts(
-            snapshot,
+            ledger,
             outbox,
             audit,
             tokens,
@@ -85,20 +85,20 @@ class BrokerCore:
             settings.default_quota,
             queue.set_shares,
         )
-        self.callers = Callers(snapshot, outbox, clock)
-        members = self.members = Members(snapshot, outbox, audit, tokens)
-        directory = Directory(snapshot, outbox, members.of_role(Role.HOST), members.drained)
-        histories = Histories(snapshot, outbox, directory, clock)
-        jobs = self._jobs = Jobs(snapshot, outbox, queue, histories, settings.volume_jobs)
-        storage = Storage(snapshot, outbox, jobs, accounts, directory, clock, settings.inputs_pin_seconds)
-        exports = self.exports = Exports(snapshot, outbox, jobs, storage, clock)
+        self.callers = Callers(ledger, outbox, clock)
+        members = self.members = Members(ledger, outbox, audit, tokens)
+        directory = Directory(ledger, outbox, members.of_role(Role.HOST), members.drained)
+        histories = Histories(ledger, outbox, directory, clock)
+        jobs = self._jobs = Jobs(ledger, outbox, queue, histories, settings.volume_jobs)
+        storage = Storage(ledger, outbox, jobs, accounts, directory, clock, settings.inputs_pin_seconds)
+        exports = self.exports = Exports(ledger, outbox, jobs, storage, clock)
         dispatcher = self._dispatcher = Dispatcher(outbox, jobs, queue, directory, clock, settings)
-        assignments = Assignments(snapshot, outbox, members, directory, jobs, dispatcher, clock, settings)
+        assignments = Assignments(ledger, outbox, members, directory, jobs, dispatcher, clock, settings)
         changes = Changes(outbox, jobs, histories, directory, storage, exports, dispatcher, signer, clock)
         self._assignments = assignments
         self.storage = storage
         dependencies = self.dependencies = Dependencies(outbox, jobs)
-        notices = self.notices = Notices(snapshot, outbox, audit, accounts, jobs, clock)
+        notices = self.notices = Notices(ledger, outbox, audit, accounts, jobs, clock)
         self.admission = Admission(
             outbox, jobs, queue, accounts, directory, storage, exports, dependencies, notices, clock, settings
         )
@@ -106,9 +106,9 @@ class BrokerCore:
             outbox, jobs, histories, directory, storage, exports, dependencies, assignments
         )
         self.editor = Editor(outbox, jobs, histories, directory, clock)
-        witnesses = Witnesses(snapshot, outbox, members, directory, assignments, clock)
-        unheard = self.unheard = UnheardHosts(snapshot, outbox, members, self.control)
-        self.merged = frozenset(snapshot.raw(Table.MERGED))
+        witnesses = Witnesses(ledger, outbox, members, directory, assignments, clock)
+        unheard = self.unheard = UnheardHosts(ledger, outbox, members, self.control)
+        self.merged = frozenset(ledger.raw(Table.MERGED))
         lost_saves = self.lost_saves = LostSaves(outbox, jobs, histories, directory, signer)
         trust = self.trust = LedgerTrust(
             outbox, accounts, members, self.control, witnesses, unheard, lost_saves, signer, clock
@@ -146,14 +146,14 @@ class BrokerCore:
         self.replacements = Replacements(outbox, members, directory, assignments, clock)
         self.drainer = Drainer(members, directory, jobs, dispatcher)
         self.uplinks = UplinkDivider(members, assignments, dispatcher, clock)
-        self.meter = Meter(snapshot, outbox, accounts, jobs, directory, clock)
+        self.meter = Meter(ledger, outbox, accounts, jobs, directory, clock)
         self.file_is_unused: Callable[[str, int], bool] = lambda name, sequence: False  # the shell knows
         self.is_resting: Callable[[str], bool] = lambda chore: False  # likewise
         self.chore = _COMMITTING  # to blame for an error of `tick` or `drain`
         if not self.halted:
             self.control.finish_sweeps()
             self.editor.finish_edits()
-            trust.repeat_owed(snapshot)
+            trust.repeat_owed(ledger)
 
     @property
     def halted(self) -> str | None:

@@ -27,8 +27,8 @@ from tidepool.model.formats import Format
 from tidepool.model.host_messages import Inspected, Tail
 from tidepool.model.ids import CampusName, JobId, submission_of
 from tidepool.model.job import Stamp
+from tidepool.model.revocations import KEPT_REVOCATIONS, Revocation, Revoked
 from tidepool.model.site_messages import CampusOrder, Roster, ToCampus, ToSite, Witness
-from tidepool.model.withdrawals import KEPT_WITHDRAWALS, Withdrawal, Withdrawn
 
 LinkId: TypeAlias = int  # one connection of one controller
 
@@ -36,8 +36,8 @@ LinkId: TypeAlias = int  # one connection of one controller
 # 100 keys or 512 KiB, so a batch stays within what etcd takes in one transaction.
 CUT_AT_WRITES = 400
 CUT_AT_BYTES = 500 << 10
-WITHDRAWAL_COUNTER = "withdrawal"
-_FORGONE_COUNTER = "forgone"  # an administrator has gone on without any lost withdrawals up to this one
+REVOCATION_COUNTER = "withdrawal"
+_FORGONE_COUNTER = "forgone"  # an administrator has gone on without any lost revocations up to this one
 
 _encode = msgspec.msgpack.Encoder().encode
 
@@ -60,30 +60,30 @@ class _Parcel:
     items: list[CampusOrder]
 
 
-_Post: TypeAlias = Roster | _Parcel | tuple[Withdrawal, ...]
+_Post: TypeAlias = Roster | _Parcel | tuple[Revocation, ...]
 
 
-def last_withdrawal_in(snapshot: LedgerRows) -> int:
+def last_revocation_in(ledger: LedgerRows) -> int:
     """That it has logged or forgone. Its counter may have skipped far past that."""
-    forgone = snapshot.row(Table.COUNTER, _FORGONE_COUNTER, int) or 0
-    return max([forgone, *map(int, snapshot.raw(Table.WITHDRAWAL))])
+    forgone = ledger.row(Table.COUNTER, _FORGONE_COUNTER, int) or 0
+    return max([forgone, *map(int, ledger.raw(Table.REVOCATION))])
 
 
 class Outbox:
-    def __init__(self, snapshot: LedgerRows, term: str, signer: Signer, clock: Clock) -> None:
+    def __init__(self, ledger: LedgerRows, term: str, signer: Signer, clock: Clock) -> None:
         self._clock = clock
         self.term = term
         self._signer = signer
-        self._terms = dict(snapshot.rows(Table.TERM, int))
-        self._counters = dict(snapshot.rows(Table.COUNTER, int))
-        self.floors = snapshot.floors()
-        self.skipped = SkippedNumbers(snapshot)
-        self.halt = snapshot.row(Table.HALT, ONLY, Halt)
-        self.doubt = snapshot.row(Table.DOUBT, ONLY, Doubt) or Doubt()
-        self.withdrawals = {each.number: each for _, each in snapshot.rows(Table.WITHDRAWAL, Withdrawal)}
-        self.last_withdrawal = last_withdrawal_in(snapshot)
-        self._has_skipped_withdrawals = False
-        self._is_unvouched = bool(snapshot.raw(Table.UNVOUCHED))
+        self._terms = dict(ledger.rows(Table.TERM, int))
+        self._counters = dict(ledger.rows(Table.COUNTER, int))
+        self.floors = ledger.floors()
+        self.skipped = SkippedNumbers(ledger)
+        self.halt = ledger.row(Table.HALT, ONLY, Halt)
+        self.doubt = ledger.row(Table.DOUBT, ONLY, Doubt) or Doubt()
+        self.revocations = {each.number: each for _, each in ledger.rows(Table.REVOCATION, Revocation)}
+        self.last_revocation = last_revocation_in(ledger)
+        self._has_skipped_revocations = False
+        self._is_unvouched = bool(ledger.raw(Table.UNVOUCHED))
         self.witnesses: set[LinkId] = set()  # the controllers that keep them
         self.is_repeating = False
         # For a change that knows its answer in its first write, and that another leader may finish.
@@ -93,8 +93,8 @@ class Outbox:
         self._sequence = max(self.floors.sequence, *self._terms.values(), 0)
         self._sealed: list[Batch] = []
         self._begin_batch()
-        self.began_empty = snapshot.is_empty
-        if snapshot.is_empty:
+        self.began_empty = ledger.is_empty
+        if ledger.is_empty:
             self.put_encoded(FORMAT_KEY, str(Format.LEDGER.version).encode())
         if not self.halt:
             self.touch()  # no stamp may name a term the ledger lacks
@@ -143,34 +143,34 @@ class Outbox:
             self.delete(Table.UNVOUCHED.key(ONLY))
             self.skip_lost(counter)
 
-    def withdraw(self, kind: Withdrawn, name: str) -> None:
+    def log_revocation(self, kind: Revoked, name: str) -> None:
         """Logs a cancellation or a revocation, which controllers are sent as soon as it is durable."""
         if self.is_repeating:
             return
-        if (self.doubt.unwitnessed or self.doubt.copied) and not self._has_skipped_withdrawals:
-            self._has_skipped_withdrawals = True
-            self.skip_lost(WITHDRAWAL_COUNTER)
-        self._log(self._signer.withdrawal(self.issue(WITHDRAWAL_COUNTER), kind, name, self.last_withdrawal))
+        if (self.doubt.unwitnessed or self.doubt.copied) and not self._has_skipped_revocations:
+            self._has_skipped_revocations = True
+            self.skip_lost(REVOCATION_COUNTER)
+        self._log(self._signer.revocation(self.issue(REVOCATION_COUNTER), kind, name, self.last_revocation))
 
-    def lacks_withdrawal(self, number: int) -> bool:
+    def lacks_revocation(self, number: int) -> bool:
         """As against having logged, forgotten or forgone it."""
-        if number in self.withdrawals or number <= self.last_issued(_FORGONE_COUNTER):
+        if number in self.revocations or number <= self.last_issued(_FORGONE_COUNTER):
             return False
-        return len(self.withdrawals) < KEPT_WITHDRAWALS or number > min(self.withdrawals)
+        return len(self.revocations) < KEPT_REVOCATIONS or number > min(self.revocations)
 
-    def forgo_withdrawals(self) -> None:
+    def forgo_revocations(self) -> None:
         """The next one follows a number that nobody has, so the gap shows to any older ledger too."""
-        self.last_withdrawal = self.issue(WITHDRAWAL_COUNTER)
-        self.skip(_FORGONE_COUNTER, self.last_withdrawal - self.last_issued(_FORGONE_COUNTER))
+        self.last_revocation = self.issue(REVOCATION_COUNTER)
+        self.skip(_FORGONE_COUNTER, self.last_revocation - self.last_issued(_FORGONE_COUNTER))
 
     @contextmanager
-    def repeating(self, withdrawal: Withdrawal) -> Iterator[None]:
+    def repeating(self, revocation: Revocation) -> Iterator[None]:
         """For carrying out one that the ledger has lost. It keeps its number, and is logged once done."""
         with self.unlogged():
             yield
         self.boundary()
-        self.skip(WITHDRAWAL_COUNTER, max(0, withdrawal.number - self.last_issued(WITHDRAWAL_COUNTER)))
-        self._log(withdrawal)
+        self.skip(REVOCATION_COUNTER, max(0, revocation.number - self.last_issued(REVOCATION_COUNTER)))
+        self._log(revocation)
 
     @contextmanager
     def unlogged(self) -> Iterator[None]:
@@ -180,20 +180,20 @@ class Outbox:
         finally:
             self.is_repeating = False
 
-    def add_witness(self, link: LinkId, has: tuple[Withdrawal, ...]) -> None:
+    def add_witness(self, link: LinkId, has: tuple[Revocation, ...]) -> None:
         self.witnesses.add(link)
         known = set(has)
-        if lacking := tuple(each for each in self.withdrawals.values() if each not in known):
+        if lacking := tuple(each for each in self.revocations.values() if each not in known):
             self._post.append((link, lacking))
 
-    def _log(self, withdrawal: Withdrawal) -> None:
-        self.withdrawals[withdrawal.number] = withdrawal
-        self.last_withdrawal = max(self.last_withdrawal, withdrawal.number)
-        self.put(Table.WITHDRAWAL.key(str(withdrawal.number)), withdrawal)
-        self._post += [(link, (withdrawal,)) for link in sorted(self.witnesses)]
-        if len(self.withdrawals) > KEPT_WITHDRAWALS:
-            oldest = self.withdrawals.pop(next(iter(self.withdrawals)))
-            self.delete(Table.WITHDRAWAL.key(str(oldest.number)))
+    def _log(self, revocation: Revocation) -> None:
+        self.revocations[revocation.number] = revocation
+        self.last_revocation = max(self.last_revocation, revocation.number)
+        self.put(Table.REVOCATION.key(str(revocation.number)), revocation)
+        self._post += [(link, (revocation,)) for link in sorted(self.witnesses)]
+        if len(self.revocations) > KEPT_REVOCATIONS:
+            oldest = self.revocations.pop(next(iter(self.revocations)))
+            self.delete(Table.REVOCATION.key(str(oldest.number)))
 
     def note_change(self, job: JobId, *, of_state: bool = True) -> None:
         """An array shows only its jobs' states."""

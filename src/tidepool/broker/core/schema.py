@@ -32,7 +32,7 @@ class Table(StrEnum):
     FLOORS = "floors"  # Floors
     HALT = "halt"  # Halt
     DOUBT = "doubt"  # Doubt
-    WITHDRAWAL = "withdrawal"  # its number: Withdrawal, of the latest few thousand
+    REVOCATION = "withdrawal"  # its number: Revocation, of the latest few thousand
     OWED = "owed"  # likewise, made by a ledger that gave way to this one, and not yet repeated
     TAB = "tab"  # the usage that is not yet in its own table
     COUNTER = "counter"  # what is counted: the last number issued
@@ -91,13 +91,13 @@ class Halt(Struct, frozen=True):
 class Review(Struct, frozen=True):
     """The search for the cancellations and revocations that a recovered ledger has lost."""
 
-    last_withdrawal: int  # that the ledger had
+    last_revocation: int = field(name="last_withdrawal")  # that the ledger had
     sequence: int | None  # likewise; a controller with no stamp as late as this may have missed some
     heard: tuple[str, ...] = ()  # controllers
     awaited: tuple[str, ...] = ()
-    is_covered: bool = False  # one of them had every later withdrawal
+    is_covered: bool = False  # one of them had every later revocation
     wants_admin: bool = False  # all such have been away since, so the ledger may have gone on without them
-    shown_by_admin: int | None = None  # the last withdrawal that an administrator's client knows of
+    shown_by_admin: int | None = None  # the last revocation that an administrator's client knows of
     skipped: tuple[int, ...] = ()  # numbers that the ledger knew to be nobody's, though one may follow them
     is_after_halt: bool = False  # and not after a restore
     has_new_token: bool = False  # the user admin has been given one
@@ -373,10 +373,10 @@ class LedgerRows:
 class SkippedNumbers:
     """Those that a broker which was given up may have issued, and that have not come back from it."""
 
-    def __init__(self, snapshot: LedgerRows) -> None:
-        self._merged = snapshot.raw(Table.MERGED)
+    def __init__(self, ledger: LedgerRows) -> None:
+        self._merged = ledger.raw(Table.MERGED)
         self._ranges: defaultdict[str, list[range]] = defaultdict(list)
-        for name, last in snapshot.rows(Table.SKIPPED, int):
+        for name, last in ledger.rows(Table.SKIPPED, int):
             counter, _, first = name.partition("/")
             self._ranges[counter].append(range(int(first), last + 1))
 

@@ -107,8 +107,8 @@ class Sites:
             if self._trust.is_grave or (self._members.get(name) or member).revoked:
                 self._close(link)
                 return link
-            if hello.withdrawals is not None:
-                self._outbox.add_witness(link, hello.withdrawals)
+            if hello.revocations is not None:
+                self._outbox.add_witness(link, hello.revocations)
             if (member.address, member.inside) != (hello.address, hello.inside):
                 self._members.add(replace(member, address=hello.address, inside=hello.inside))
             now = self._clock.now

@@ -74,9 +74,9 @@ def supersedes(newer: list[Record], records: list[Record]) -> bool:
 
 def give_way(records: list[Record], newer: list[Record]) -> list[Record]:
     """A ledger in doubt does take revocations, and those were acknowledged."""
-    taken, tables = dict(newer), (Table.WITHDRAWAL.key(""), Table.OWED.key(""))
+    taken, tables = dict(newer), (Table.REVOCATION.key(""), Table.OWED.key(""))
     for key, value in records:
-        if key.startswith(tables) and Table.WITHDRAWAL.key(number := key.partition("/")[2]) not in taken:
+        if key.startswith(tables) and Table.REVOCATION.key(number := key.partition("/")[2]) not in taken:
             taken[Table.OWED.key(number)] = value
     taken |= pages_to_add(LedgerRows(without_files(newer)), LedgerRows(without_files(records)))
     if (idle_since := _idle_since(records)) and has(newer, idle_since):

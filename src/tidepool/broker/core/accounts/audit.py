@@ -43,10 +43,10 @@ _decode = msgspec.msgpack.Decoder(list[Stored]).decode
 
 
 class Audit:
-    def __init__(self, snapshot: LedgerRows, outbox: Outbox, clock: Clock) -> None:
+    def __init__(self, ledger: LedgerRows, outbox: Outbox, clock: Clock) -> None:
         self._outbox = outbox
         self._clock = clock
-        self._pages = _pages_in(snapshot)
+        self._pages = _pages_in(ledger)
         self._bytes = sum(map(len, self._pages.values()))
         self._last = max(self._pages, default=0)
         self._entries = _unpacked(self._pages[self._last]) if self._pages else []  # of the last page
@@ -138,8 +138,8 @@ def _matches(entry: Stored, query: AuditQuery) -> bool:
     )
 
 
-def _pages_in(snapshot: LedgerRows) -> dict[int, bytes]:
-    return {int(number): page for number, page in snapshot.rows(Table.AUDIT, bytes)}
+def _pages_in(ledger: LedgerRows) -> dict[int, bytes]:
+    return {int(number): page for number, page in ledger.rows(Table.AUDIT, bytes)}
 
 
 def _key(page: int) -> str:

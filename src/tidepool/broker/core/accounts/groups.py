@@ -15,12 +15,12 @@ from tidepool.model.ids import GroupName
 
 class Groups:
     def __init__(
-        self, snapshot: LedgerRows, outbox: Outbox, audit: Audit, on_shares: Callable[[GroupName, int], None]
+        self, ledger: LedgerRows, outbox: Outbox, audit: Audit, on_shares: Callable[[GroupName, int], None]
     ) -> None:
         self._outbox = outbox
         self._audit = audit
         self._on_shares = on_shares
-        self._shares = dict(snapshot.rows(Table.GROUP, int))
+        self._shares = dict(ledger.rows(Table.GROUP, int))
         self._users: Counter[GroupName] = Counter()
         for name, shares in self._shares.items():
             on_shares(name, shares)

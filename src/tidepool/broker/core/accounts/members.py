@@ -14,8 +14,8 @@ from tidepool.model.errors import Code, Subcode, TidepoolError
 from tidepool.model.fleet import CampusPlan
 from tidepool.model.hardware import Hardware
 from tidepool.model.ids import Address, CampusName, LabName, TokenId
+from tidepool.model.revocations import Revoked
 from tidepool.model.views import JoinGrant, Member, Role
-from tidepool.model.withdrawals import Withdrawn
 
 MAX_LABS_PER_CAMPUS = 2_000
 _A_CAMPUS = "a campus"
@@ -23,22 +23,22 @@ _MAY_REPLACE = " If this is that machine, imaged afresh, add --replace."
 
 
 class Members:
-    def __init__(self, snapshot: LedgerRows, outbox: Outbox, audit: Audit, issued: Tokens) -> None:
+    def __init__(self, ledger: LedgerRows, outbox: Outbox, audit: Audit, issued: Tokens) -> None:
         self.on_member: Callable[[Member], None] = lambda member: None  # enrolled, replaced or revoked
         self.on_plans: Callable[[], None] = lambda: None
         self._outbox = outbox
         self._audit = audit
         self._issued = issued
-        self._grants = dict(snapshot.rows(Table.JOIN, JoinGrant))
-        self._unused = set(snapshot.raw(Table.UNUSED))
-        self._plans = dict(snapshot.rows(Table.PLAN, CampusPlan))
-        self.drained = dict(snapshot.rows(Table.DRAIN, CampusName))  # labs and hosts, with their campuses
-        self.given_up = frozenset(snapshot.raw(Table.GIVEN_UP))
-        self._barred = set(snapshot.raw(Table.BARRED))
+        self._grants = dict(ledger.rows(Table.JOIN, JoinGrant))
+        self._unused = set(ledger.raw(Table.UNUSED))
+        self._plans = dict(ledger.rows(Table.PLAN, CampusPlan))
+        self.drained = dict(ledger.rows(Table.DRAIN, CampusName))  # labs and hosts, with their campuses
+        self.given_up = frozenset(ledger.raw(Table.GIVEN_UP))
+        self._barred = set(ledger.raw(Table.BARRED))
         self._members: dict[str, Member] = {}
         self._by_role: dict[Role, dict[str, Member]] = {role: {} for role in Role}
         self._meanings = self._names_in_use(self._plans.values())  # what each name stands for
-        for _, member in snapshot.rows(Table.MEMBER, Member):
+        for _, member in ledger.rows(Table.MEMBER, Member):
             self._remember(member)
 
     def get(self, name: str) -> Member | None:
@@ -134,7 +134,7 @@ class Members:
 
     def revoke_join_token(self, token: str) -> None:
         digest = hash_token(token)
-        if digest not in self._grants and all(w.name != digest for w in self._outbox.withdrawals.values()):
+        if digest not in self._grants and all(w.name != digest for w in self._outbox.revocations.values()):
             raise TidepoolError(
                 Code.NOT_FOUND,
                 "Nothing was revoked: this pool does not know that join token. It is miscopied, or "
@@ -160,7 +160,7 @@ class Members:
     def revoke_join_digest(self, digest: str) -> None:
         if grant := self._grants.pop(digest, None):
             self._outbox.boundary()
-            self._outbox.withdraw(Withdrawn.TOKEN, digest)
+            self._outbox.log_revocation(Revoked.TOKEN, digest)
             self._outbox.delete(Table.JOIN.key(digest))
             self._issued.forget(digest)
             self._audit.record(Act.TOKEN_REVOKE, id_of(digest), _described(grant))
@@ -196,11 +196,11 @@ class Members:
                 replace(member, enrolment=earlier.enrolment, hardware=hardware or earlier.hardware)
             )
         if grant.role is not Role.HOST and is_new:  # a ledger that loses this write revokes the token
-            self._outbox.withdraw(Withdrawn.TOKEN, digest)
+            self._outbox.log_revocation(Revoked.TOKEN, digest)
         if grant.role is Role.SITE and is_new:  # and its review waits for this controller
-            self._outbox.withdraw(Withdrawn.TOKEN, f"{grant.campus}/{name}")
+            self._outbox.log_revocation(Revoked.TOKEN, f"{grant.campus}/{name}")
         if grant.role is Role.HOST and is_new:  # and its jobs for this host, which may have their saves
-            self._outbox.withdraw(Withdrawn.TOKEN, f"{name} {grant.campus} {grant.lab}")
+            self._outbox.log_revocation(Revoked.TOKEN, f"{name} {grant.campus} {grant.lab}")
         self._use_up(digest)
         return member
 
@@ -237,11 +237,11 @@ class Members:
         with self._audit.acting(known.name, id_of(hash_token(token))):
             new = replace(known, key=key, revoked=False, enrolment=enrolment, hardware=hardware)
             self._store(new, Act.NODE_REPLACE)
-        self._outbox.withdraw(Withdrawn.MEMBER, f"{new.name} {enrolment} {new.campus} {new.lab}")
+        self._outbox.log_revocation(Revoked.MEMBER, f"{new.name} {enrolment} {new.campus} {new.lab}")
 
-    def replace_again(self, withdrawn: str) -> None:
-        """From the withdrawal of a host's earlier keys, which the ledger has lost."""
-        name, enrolment, campus, lab = withdrawn.split(" ")
+    def replace_again(self, revoked: str) -> None:
+        """From the revocation of a host's earlier keys, which the ledger has lost."""
+        name, enrolment, campus, lab = revoked.split(" ")
         known = self._members.get(name) or self.add(Member(name, Role.HOST, campus, lab))
         if known.role is Role.HOST and int(enrolment) > known.enrolment:
             self._store(replace(known, key="", revoked=False, enrolment=int(enrolment)), Act.NODE_REPLACE)
@@ -264,7 +264,7 @@ class Members:
             if member.role is Role.BROKER and self.brokers() == (member.address,):
                 raise TidepoolError(Code.CONFLICT, f"{name} is the only broker. Add another one first.")
             self._store(replace(member, revoked=True), Act.NODE_REVOKE)
-            self._outbox.withdraw(Withdrawn.MEMBER, name)
+            self._outbox.log_revocation(Revoked.MEMBER, name)
         return self._members[name]
 
     def apply_plans(self, plans: Iterable[CampusPlan]) -> None:
@@ -314,7 +314,7 @@ class Members:
         limits.check_name("name", name)
         self._outbox.boundary()
         self._barred.add(name)
-        self._outbox.withdraw(Withdrawn.MEMBER, name)
+        self._outbox.log_revocation(Revoked.MEMBER, name)
         self._outbox.put(Table.BARRED.key(name), True)
         self._audit.record(Act.NODE_REVOKE, name, "a name that the pool does not know")
         return Member(name, Role.HOST, "", revoked=True)

@@ -37,7 +37,7 @@ HEADROOM_SHARE_OF_QUOTA = 0.25
 class Storage:
     def __init__(
         self,
-        snapshot: LedgerRows,
+        ledger: LedgerRows,
         outbox: Outbox,
         jobs: Jobs,
         accounts: Accounts,
@@ -65,9 +65,9 @@ class Storage:
         self.container_lender: UserName = ""
         self._skipped = outbox.skipped
         self._twins: defaultdict[JobId, list[JobId]] = defaultdict(list)
-        for name, twin in snapshot.rows(Table.TWIN, str):
+        for name, twin in ledger.rows(Table.TWIN, str):
             self._twins[name.partition("/")[0]].append(twin)
-        for name, inputs in snapshot.rows(Table.INPUTS, Inputs):
+        for name, inputs in ledger.rows(Table.INPUTS, Inputs):
             user, _, digest = name.partition("/")
             if inputs.is_default_image:
                 self.default_image, self.image_lender = inputs.bundle, user

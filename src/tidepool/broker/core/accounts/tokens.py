@@ -26,11 +26,11 @@ def id_of(digest: str) -> TokenId:
 
 
 class Tokens:
-    def __init__(self, snapshot: LedgerRows, outbox: Outbox, audit: Audit, clock: Clock) -> None:
+    def __init__(self, ledger: LedgerRows, outbox: Outbox, audit: Audit, clock: Clock) -> None:
         self._outbox = outbox
         self._audit = audit
         self._clock = clock
-        self._issued = dict(snapshot.rows(Table.ISSUED, Issued))
+        self._issued = dict(ledger.rows(Table.ISSUED, Issued))
 
     def issue(self, digest: str, expires_in: float | None, detail: str = "", user: UserName = "") -> None:
         now = self._clock.wall

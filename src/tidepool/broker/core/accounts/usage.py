@@ -47,7 +47,7 @@ class _Load(NamedTuple):
 class Meter:
     def __init__(
         self,
-        snapshot: LedgerRows,
+        ledger: LedgerRows,
         outbox: Outbox,
         accounts: Accounts,
         jobs: Jobs,
@@ -59,9 +59,9 @@ class Meter:
         self._jobs = jobs
         self._directory = directory
         self._clock = clock
-        rows = snapshot.rows(Table.USAGE, list[float])
+        rows = ledger.rows(Table.USAGE, list[float])
         self._stored: Totals = {tuple(name.split("/")): seconds for name, seconds in rows}
-        self._unstored: Totals = dict(snapshot.row(Table.TAB, ONLY, _Tab) or ())
+        self._unstored: Totals = dict(ledger.row(Table.TAB, ONLY, _Tab) or ())
         self._charged_at = self._stored_at = self._tab_at = clock.now
         self._has_inherited = bool(self._unstored)
         self._running: dict[JobId, _Load] = {}

@@ -15,9 +15,9 @@ from tidepool.model.access import Act, NewUser, TokenView
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import GroupName, JobId, TokenId, UserName
 from tidepool.model.notices import check_mail_address
+from tidepool.model.revocations import Revoked
 from tidepool.model.units import format_size
 from tidepool.model.views import UserRequest
-from tidepool.model.withdrawals import Withdrawn
 
 ADMIN = "admin"  # whose token every broker can derive
 RESCUE_COUNTER = "rescue"  # rises, past any earlier ledger's, when the pool is left with no administrator
@@ -28,7 +28,7 @@ TOKENS_A_STEP = 20  # each has up to three rows
 class Accounts:
     def __init__(
         self,
-        snapshot: LedgerRows,
+        ledger: LedgerRows,
         outbox: Outbox,
         audit: Audit,
         issued: Tokens,
@@ -44,12 +44,12 @@ class Accounts:
         self._signer = signer
         self._default_quota = default_quota
         self._set_shares = set_shares
-        self._accounts = dict(snapshot.rows(Table.USER, Account))
-        self._bearers = dict(snapshot.rows(Table.TOKEN, UserName))
+        self._accounts = dict(ledger.rows(Table.USER, Account))
+        self._bearers = dict(ledger.rows(Table.TOKEN, UserName))
         self._tokens: dict[UserName, list[str]] = {name: [] for name in self._accounts}
         for digest, user in self._bearers.items():
             self._tokens[user].append(digest)
-        self._demoted = dict(snapshot.rows(Table.DEMOTED, int))
+        self._demoted = dict(ledger.rows(Table.DEMOTED, int))
         for account in self._accounts.values():
             groups.count_user(account.group, +1)
             set_shares(account.name, account.shares, account.group)
@@ -73,7 +73,7 @@ class Accounts:
         self._issued.refuse_if_expired(digest, "Your token")
         return replace(self._accounts[user], admin=False) if digest in self._demoted else self._accounts[user]
 
-    def may_report_withdrawals(self, token: str) -> bool:
+    def may_report_revocations(self, token: str) -> bool:
         """An administrator's client is heard, but in a review not before the controllers' revocations."""
         doubt = self._outbox.doubt
         if doubt.copied or not self.belongs_to_an_administrator(token):
@@ -175,7 +175,7 @@ class Accounts:
             self._require_another_admin(account.name, self._tokens[account.name])
         self._outbox.boundary()
         if is_demoted:
-            self._outbox.withdraw(Withdrawn.ADMIN_ROLE, account.name)
+            self._outbox.log_revocation(Revoked.ADMIN_ROLE, account.name)
         self._accounts[account.name] = account
         self._tokens.setdefault(account.name, [])
         self._groups.count_user(account.group, +1)
@@ -253,18 +253,18 @@ class Accounts:
     def revoke(self, user: UserName) -> None:
         """Revokes all of the user's tokens. Their jobs carry on."""
         self.get(user)
-        self._revoke(user, list(self._tokens[user]), Withdrawn.USER_TOKENS, user)
+        self._revoke(user, list(self._tokens[user]), Revoked.USER_TOKENS, user)
 
     def revoke_digest(self, digest: str) -> None:
         if user := self._bearers.get(digest):
-            self._revoke(user, [digest], Withdrawn.TOKEN, digest)
+            self._revoke(user, [digest], Revoked.TOKEN, digest)
 
-    def _revoke(self, user: UserName, digests: list[str], kind: Withdrawn, name: str) -> None:
+    def _revoke(self, user: UserName, digests: list[str], kind: Revoked, name: str) -> None:
         self._require_another_admin(user, digests)
         self._outbox.boundary()
         if len(digests) > TOKENS_A_STEP:
             self._outbox.cut()
-        self._outbox.withdraw(kind, name)
+        self._outbox.log_revocation(kind, name)
         for digest in digests:
             self._drop_token(digest)
             self._audit.record(Act.TOKEN_REVOKE, id_of(digest), user=user)
@@ -279,7 +279,7 @@ class Accounts:
             self._outbox.delete(Table.DEMOTED.key(digest))
 
     def keep_an_admin(self) -> None:
-        """A repeated withdrawal can leave none, as the ledger has lost the one who took over."""
+        """A repeated revocation can leave none, as the ledger has lost the one who took over."""
         admins, review = set(map(self._bearers.get, self._admin_tokens())), self._outbox.doubt.review
         if ADMIN in admins or (admins and not review):
             return

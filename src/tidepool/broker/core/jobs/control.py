@@ -29,9 +29,9 @@ from tidepool.model.ids import JobId, UserName, task_of
 from tidepool.model.job import FINAL_STATES, JobRecord, JobState
 from tidepool.model.limits import MAX_ARRAY
 from tidepool.model.reasons import Reason
+from tidepool.model.revocations import Revoked
 from tidepool.model.spec import VM
 from tidepool.model.views import Affected, ReleaseRequest, Saving
-from tidepool.model.withdrawals import Withdrawn
 
 _NO_LARGER = ReleaseRequest()
 _OWN_ENDS = (JobState.SUCCEEDED, JobState.FAILED)
@@ -103,7 +103,7 @@ class Control:
             for number, name in enumerate(names):
                 if number:
                     self._outbox.boundary()
-                self._outbox.withdraw(Withdrawn.JOB, name)
+                self._outbox.log_revocation(Revoked.JOB, name)
 
         return self._apply(family, record, Sweep(JobState.CANCELLED, by_admin=by_admin), log)
 
@@ -116,7 +116,7 @@ class Control:
         return None if record and len(family.tasks) - family.removed > 1 else family.submission.key
 
     def cancel_again(self, name: str) -> None:
-        """From the withdrawal of one that the ledger has lost, with what had been committed by then."""
+        """From the revocation of one that the ledger has lost, with what had been committed by then."""
         user, job, account = cancellations.parse(name)
         family, record = self._jobs.owned(user, job)
         counts = {record.state: 1} if record else family.counts
@@ -215,11 +215,11 @@ class Control:
         return Affected(job, left)
 
     def finish_sweeps(self) -> None:
-        last = self._outbox.withdrawals.get(self._outbox.last_withdrawal)
-        if last and last.kind is Withdrawn.JOB:
+        last = self._outbox.revocations.get(self._outbox.last_revocation)
+        if last and last.kind is Revoked.JOB:
             user, job, account = cancellations.parse(last.name)
             if not account.is_last and (found := self._jobs.families.get(job)) and found.submission.sweep:
-                self._outbox.withdraw(Withdrawn.JOB, f"{user}/{job}")  # its log was cut short
+                self._outbox.log_revocation(Revoked.JOB, f"{user}/{job}")  # its log was cut short
         for family in self._jobs.families.values():
             if family.submission.sweep:
                 self._sweep_records(family, family.submission.sweep)

@@ -34,7 +34,7 @@ _STOPPED = (JobState.FAILED, JobState.CANCELLED)
 
 class Exports:
     def __init__(
-        self, snapshot: LedgerRows, outbox: Outbox, jobs: Jobs, storage: Storage, clock: Clock
+        self, ledger: LedgerRows, outbox: Outbox, jobs: Jobs, storage: Storage, clock: Clock
     ) -> None:
         self._outbox = outbox
         self._jobs = jobs
@@ -42,7 +42,7 @@ class Exports:
         self._clock = clock
         self._resumes = Resumes(clock)
         self._hour_began = clock.now
-        self._kept = dict(snapshot.rows(Table.KEPT, Kept))
+        self._kept = dict(ledger.rows(Table.KEPT, Kept))
         self._deadlines = sorted((kept.until, job) for job, kept in self._kept.items())
         for kept in self._kept.values():
             if kept.origin:

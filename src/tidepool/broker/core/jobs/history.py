@@ -22,8 +22,8 @@ _decode = msgspec.msgpack.Decoder(list[InstanceView]).decode
 
 
 class Histories:
-    def __init__(self, snapshot: LedgerRows, outbox: Outbox, directory: Directory, clock: Clock) -> None:
-        self.encoded = snapshot.raw(Table.HISTORY)
+    def __init__(self, ledger: LedgerRows, outbox: Outbox, directory: Directory, clock: Clock) -> None:
+        self.encoded = ledger.raw(Table.HISTORY)
         self.archived: Callable[[JobId], bytes | None] = lambda job: None
         self._outbox = outbox
         self._directory = directory

@@ -48,18 +48,18 @@ class _Waiting:
 
 class Notices:
     def __init__(
-        self, snapshot: LedgerRows, outbox: Outbox, audit: Audit, accounts: Accounts, jobs: Jobs, clock: Clock
+        self, ledger: LedgerRows, outbox: Outbox, audit: Audit, accounts: Accounts, jobs: Jobs, clock: Clock
     ) -> None:
         self._outbox = outbox
         self._audit = audit
         self._accounts = accounts
         self._jobs = jobs
         self._clock = clock
-        self.destinations = snapshot.row(Table.NOTIFY, ONLY, Destinations) or Destinations()
+        self.destinations = ledger.row(Table.NOTIFY, ONLY, Destinations) or Destinations()
         self._waiting: dict[Channel, dict[str, _Waiting]] = {channel: {} for channel in Channel}
         self._of_user: Counter[UserName] = Counter()
         self._troubles: dict[Channel, str] = {}
-        for key, notice in snapshot.rows(Table.NOTICE, Notice):
+        for key, notice in ledger.rows(Table.NOTICE, Notice):
             self._keep(Channel(key.rpartition("/")[2]), key, notice)
 
     def view(self) -> NotifyView:

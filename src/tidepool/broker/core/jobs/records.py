@@ -81,7 +81,7 @@ def _remains(family: Family) -> Iterator[JobId | Volume]:
 class Jobs:
     def __init__(
         self,
-        snapshot: LedgerRows,
+        ledger: LedgerRows,
         outbox: Outbox,
         queue: FairQueue[Demand],
         histories: Histories,
@@ -104,7 +104,7 @@ class Jobs:
         self.to_tell: dict[int, Family] = {}  # have `notify`, and have changed since `notices` last looked
         self._throttles: dict[int, Throttle[Demand]] = {}  # of arrays with `max_running` and waiting jobs
         self._orphans: list[Iterator[JobId | Volume]] = []  # of removed submissions, still to be deleted
-        self._load(snapshot)
+        self._load(ledger)
 
     def numbered(self, number: int) -> Family:
         family = self._family(str(number))
@@ -313,18 +313,18 @@ class Jobs:
     def _family(self, name: JobId) -> Family | None:
         return self.families.get(name) or self.archive.family(int(name))
 
-    def _load(self, snapshot: LedgerRows) -> None:
-        for name, submission in snapshot.rows(Table.SUBMISSION, Submission):
+    def _load(self, ledger: LedgerRows) -> None:
+        for name, submission in ledger.rows(Table.SUBMISSION, Submission):
             self._admit(Family.of(int(name), submission))
         orphans: list[JobId | Volume] = []
-        for _, volume in snapshot.rows(Table.VOLUME, Volume):
+        for _, volume in ledger.rows(Table.VOLUME, Volume):
             if volume.group.array is None or str(volume.group.array) in self.families:
                 self._admit_volume(volume)
             else:
                 orphans.append(volume)
         for portfolio in self.portfolios.values():
             portfolio.numbers.sort()
-        for job, value in sorted(snapshot.raw(Table.JOB).items()):
+        for job, value in sorted(ledger.raw(Table.JOB).items()):
             family = self.families.get(submission_of(job))
             if family is None:
                 orphans.append(job)

@@ -44,7 +44,7 @@ def _least_loaded(controllers: Iterable[Controller], loads: Counter[str]) -> Con
 class Assignments:
     def __init__(
         self,
-        snapshot: LedgerRows,
+        ledger: LedgerRows,
         outbox: Outbox,
         members: Members,
         directory: Directory,
@@ -60,7 +60,7 @@ class Assignments:
         self._dispatcher = dispatcher
         self._clock = clock
         self._settings = settings
-        rows = snapshot.rows(Table.POSTING, Appointment)  # a recovery ends every earlier appointment
+        rows = ledger.rows(Table.POSTING, Appointment)  # a recovery ends every earlier appointment
         self.appointments = {
             campus: each for campus, each in rows if each.generation > outbox.floors.generation
         }

@@ -119,7 +119,7 @@ class CampusHosts:
 
 class Directory:
     def __init__(
-        self, snapshot: LedgerRows, outbox: Outbox, hosts: Iterable[Member], drained: Iterable[str] = ()
+        self, ledger: LedgerRows, outbox: Outbox, hosts: Iterable[Member], drained: Iterable[str] = ()
     ) -> None:
         self._outbox = outbox
         self._drained = frozenset(drained)
@@ -128,7 +128,7 @@ class Directory:
         self.offers: Counter[Offer] = Counter()  # of unrevoked hosts
         self.freed: set[HostName] = set()  # where a slot has come free, since dispatch last emptied this
         self.reserved: dict[HostName, None] = {}  # see reservations.py
-        offers = dict(snapshot.rows(Table.OFFER, Offer))
+        offers = dict(ledger.rows(Table.OFFER, Offer))
         for host in hosts:
             self.enrol(host, offers.get(host.name))
 

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from tidepool.broker.core.accounts.storage import LOST_JOBS, UPLOAD_COUNTER
 from tidepool.broker.core.jobs import transitions
 from tidepool.broker.core.jobs.records import SUBMISSION_COUNTER
-from tidepool.broker.core.outbox import WITHDRAWAL_COUNTER
+from tidepool.broker.core.outbox import REVOCATION_COUNTER
 from tidepool.broker.core.schema import (
     MAX_REPORTED_BYTES,
     ONLY,
@@ -35,27 +35,27 @@ def recover(
     pairs: Iterable[tuple[str, bytes]], *, even_if_running: bool = False
 ) -> list[dict[str, bytes | None]]:
     """Batches to commit in order. Only the last lifts the halt, so a recovery can be repeated."""
-    snapshot = LedgerRows(pairs)
-    halt = snapshot.row(Table.HALT, ONLY, Halt)
+    ledger = LedgerRows(pairs)
+    halt = ledger.row(Table.HALT, ONLY, Halt)
     if halt is None and not even_if_running:
         raise TidepoolError(Code.CONFLICT, "The broker has not halted, so there is nothing to recover.")
     shown = halt.shown_sequence if halt else 0
-    sequences = (sequence for _, sequence in snapshot.rows(Table.TERM, int))
-    era = max(shown, snapshot.floors().sequence, *sequences) // SEQUENCES_PER_ERA + 1
+    sequences = (sequence for _, sequence in ledger.rows(Table.TERM, int))
+    era = max(shown, ledger.floors().sequence, *sequences) // SEQUENCES_PER_ERA + 1
     floors = Floors(
         era * SEQUENCES_PER_ERA, era * NUMBERS_PER_ERA, era * EPOCHS_PER_ERA, era * NUMBERS_PER_ERA
     )
-    rows = _job_rows(snapshot, floors)
+    rows = _job_rows(ledger, floors)
     batches = [
         dict(rows[start : start + RECORDS_PER_BATCH]) for start in range(0, len(rows), RECORDS_PER_BATCH)
     ]
-    return [*batches, _last_batch(snapshot, floors, era)]
+    return [*batches, _last_batch(ledger, floors, era)]
 
 
-def _job_rows(snapshot: LedgerRows, floors: Floors) -> list[tuple[str, bytes | None]]:
+def _job_rows(ledger: LedgerRows, floors: Floors) -> list[tuple[str, bytes | None]]:
     rows: list[tuple[str, bytes | None]] = []
     decode = msgspec.msgpack.Decoder(JobRecord | None).decode
-    for job, value in snapshot.raw(Table.JOB).items():
+    for job, value in ledger.raw(Table.JOB).items():
         record: JobRecord | None = decode(value)
         if record and not record.is_settled:
             if record.state is not JobState.HELD and record.state not in FINAL_STATES:
@@ -70,13 +70,13 @@ def _job_rows(snapshot: LedgerRows, floors: Floors) -> list[tuple[str, bytes | N
     return rows
 
 
-def _last_batch(snapshot: LedgerRows, floors: Floors, era: int) -> dict[str, bytes | None]:
+def _last_batch(ledger: LedgerRows, floors: Floors, era: int) -> dict[str, bytes | None]:
     batch = {Table.HALT.key(ONLY): None, Table.FLOORS.key(ONLY): msgspec.msgpack.encode(floors)}
-    skipped, step = SkippedNumbers(snapshot), era * NUMBERS_PER_ERA
-    for counter in (SUBMISSION_COUNTER, UPLOAD_COUNTER, WITHDRAWAL_COUNTER):
-        last = snapshot.row(Table.COUNTER, counter, int) or 0
-        # Withdrawals are compared by age, so those of a later era are higher, whichever ledger it began from.
-        new = max(last, step) if counter == WITHDRAWAL_COUNTER else last + step
+    skipped, step = SkippedNumbers(ledger), era * NUMBERS_PER_ERA
+    for counter in (SUBMISSION_COUNTER, UPLOAD_COUNTER, REVOCATION_COUNTER):
+        last = ledger.row(Table.COUNTER, counter, int) or 0
+        # Revocations are compared by age, so those of a later era are higher, whichever ledger it began from.
+        new = max(last, step) if counter == REVOCATION_COUNTER else last + step
         batch[Table.COUNTER.key(counter)] = msgspec.msgpack.encode(new)
         batch.update(skipped.widen(counter, last, new))
         if counter == SUBMISSION_COUNTER:

@@ -1,4 +1,4 @@
-"""The name in a cancellation's withdrawal: USER/JOB, a space, and an `Account` in JSON.
+"""The name in a cancellation's revocation: USER/JOB, a space, and an `Account` in JSON.
 
 A cancelled job's copies are deleted, so no host can give back its last save. Only this tells an older ledger
 how far the output had got, and which checkpoint was the last. It is in the name, which is signed, and which
@@ -15,7 +15,7 @@ from tidepool.model.ids import CampusName, HostName, JobId, UserName
 from tidepool.model.job import Checkpoint, JobRecord, Outcome, Output, Saved
 from tidepool.model.limits import MAX_ARRAY
 
-OUTPUTS_IN_A_NAME = 16  # up to 6 KB, in each of thousands of withdrawals
+OUTPUTS_IN_A_NAME = 16  # up to 6 KB, in each of thousands of revocations
 RANGES_IN_A_NAME = 300
 
 
@@ -34,7 +34,7 @@ class LastSave(Struct, frozen=True, array_like=True):
 
 class Account(Struct, frozen=True, array_like=True):
     outputs: dict[JobId, Output] = {}  # of jobs that it stopped, if they had any, or a save
-    jobs: int | None = None  # that it stopped, besides those in the withdrawals before it
+    jobs: int | None = None  # that it stopped, besides those in the revocations before it
     is_last: bool = True  # otherwise it cancels only the jobs in `outputs`
     saves: dict[JobId, LastSave] = {}
     by_admin: bool = False

@@ -21,7 +21,7 @@ from tidepool.broker.core.jobs.dependencies import Dependencies
 from tidepool.broker.core.jobs.family import Volume
 from tidepool.broker.core.jobs.records import SUBMISSION_COUNTER
 from tidepool.broker.core.jobs.stored_jobs import StoredJobs
-from tidepool.broker.core.outbox import CUT_AT_BYTES, CUT_AT_WRITES, WITHDRAWAL_COUNTER
+from tidepool.broker.core.outbox import CUT_AT_BYTES, CUT_AT_WRITES, REVOCATION_COUNTER
 from tidepool.broker.core.recovery import twins
 from tidepool.broker.core.schema import (
     LEAST_SKIP,
@@ -38,9 +38,9 @@ from tidepool.broker.signer import Signer
 from tidepool.model.ids import JobId, UserName, submission_of
 from tidepool.model.job import FINAL_STATES, JobRecord, JobState, Output
 from tidepool.model.reasons import Reason
+from tidepool.model.revocations import Revocation, Revoked
 from tidepool.model.spec import Bundle
 from tidepool.model.views import Member, Role
-from tidepool.model.withdrawals import Withdrawal, Withdrawn
 
 Writes: TypeAlias = dict[str, bytes | None]
 
@@ -93,7 +93,7 @@ class _Merger:
                 self._keys[volume.group.user, key] = number
 
     def steps(self) -> Iterator[Writes]:
-        for counter in (SUBMISSION_COUNTER, UPLOAD_COUNTER, WITHDRAWAL_COUNTER):
+        for counter in (SUBMISSION_COUNTER, UPLOAD_COUNTER, REVOCATION_COUNTER):
             ours, theirs = (each.row(Table.COUNTER, counter, int) or 0 for each in (self._ours, self._theirs))
             if skip := self._skipped.add(counter, ours, theirs):  # its numbers have jumped further than ours
                 yield {Table.COUNTER.key(counter): _encode(theirs), **skip}
@@ -113,11 +113,11 @@ class _Merger:
             yield from self._ends(number)
             yield from self._twin(number)
         yield from self._checkpoints_of_stopped_jobs()
-        for name, withdrawal in self._theirs.rows(Table.WITHDRAWAL, Withdrawal):
-            if self._skipped.has(WITHDRAWAL_COUNTER, withdrawal.number) and not self._is_of_a_server(
-                withdrawal
+        for name, revocation in self._theirs.rows(Table.REVOCATION, Revocation):
+            if self._skipped.has(REVOCATION_COUNTER, revocation.number) and not self._is_of_a_server(
+                revocation
             ):
-                yield {Table.OWED.key(name): _encode(withdrawal)} | _claim(WITHDRAWAL_COUNTER, int(name))
+                yield {Table.OWED.key(name): _encode(revocation)} | _claim(REVOCATION_COUNTER, int(name))
 
     def _links_to_reruns(self, lost: set[int]) -> Iterator[Writes]:
         """A job that both ledgers knew lists the reruns that come back, since those stand for it."""
@@ -316,10 +316,10 @@ class _Merger:
             last_epoch=max(record.last_epoch, self._floors.epoch),
         )
 
-    def _is_of_a_server(self, withdrawal: Withdrawal) -> bool:
+    def _is_of_a_server(self, revocation: Revocation) -> bool:
         """The other side of a split may have revoked the very servers that went on here."""
-        member = self._ours.row(Table.MEMBER, withdrawal.name, Member)
-        return withdrawal.kind is Withdrawn.MEMBER and member is not None and member.role is not Role.HOST
+        member = self._ours.row(Table.MEMBER, revocation.name, Member)
+        return revocation.kind is Revoked.MEMBER and member is not None and member.role is not Role.HOST
 
 
 def _rehearsed(ours: list[tuple[str, bytes]], merger: _Merger) -> Dependencies:

@@ -4,7 +4,7 @@
 |---|---|---|
 | Any start from disk | Its controllers and most of its hosts have shown their stamps | Changes to jobs |
 | A start from a copy of a folder | An administrator has it recovered | Everything |
-| A restore or a recovery | Every controller has shown the withdrawals it lost | All but a new admin token |
+| A restore or a recovery | Every controller has shown the revocations it lost | All but a new admin token |
 """
 
 from collections import Counter
@@ -22,7 +22,7 @@ from tidepool.broker.core.accounts.tokens import hash_token
 from tidepool.broker.core.accounts.users import Accounts
 from tidepool.broker.core.jobs.control import Control
 from tidepool.broker.core.jobs.records import SUBMISSION_COUNTER
-from tidepool.broker.core.outbox import WITHDRAWAL_COUNTER, Outbox, last_withdrawal_in
+from tidepool.broker.core.outbox import REVOCATION_COUNTER, Outbox, last_revocation_in
 from tidepool.broker.core.recovery.acceptance import NUMBERS_PER_ERA
 from tidepool.broker.core.recovery.lost_saves import LostSaves
 from tidepool.broker.core.recovery.unheard_hosts import UnheardHosts
@@ -34,9 +34,9 @@ from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.fleet import HostInfo
 from tidepool.model.ids import CampusName, HostName
 from tidepool.model.job import SEQUENCES_PER_ERA, JobState, Stamp
+from tidepool.model.revocations import KEPT_REVOCATIONS, Revocation, Revoked
 from tidepool.model.site_messages import SiteHello
 from tidepool.model.views import Member, Role, UserRequest
-from tidepool.model.withdrawals import KEPT_WITHDRAWALS, Withdrawal, Withdrawn
 
 OTHER_CONTROLLERS_SECONDS = 1.5  # once one has been heard
 OTHER_HOSTS_SECONDS = 3.0
@@ -51,25 +51,25 @@ SAW_A_RECOVERY = (
 )
 _EVERYONE = "*"
 _KEY = Table.DOUBT.key(ONLY)
-_COUNTERS = (SUBMISSION_COUNTER, UPLOAD_COUNTER, WITHDRAWAL_COUNTER)
+_COUNTERS = (SUBMISSION_COUNTER, UPLOAD_COUNTER, REVOCATION_COUNTER)
 
 
 def after_cold_start(records: list[tuple[str, bytes]], *, copied: bool) -> dict[str, bytes]:
     """To write with a new generation's copy of that ledger."""
-    snapshot = LedgerRows(records)
-    if snapshot.is_empty:
+    ledger = LedgerRows(records)
+    if ledger.is_empty:
         return {}
-    doubt = snapshot.row(Table.DOUBT, ONLY, Doubt) or Doubt()
+    doubt = ledger.row(Table.DOUBT, ONLY, Doubt) or Doubt()
     doubt = replace(doubt, unwitnessed=True, copied=copied or doubt.copied)
     return {_KEY: msgspec.msgpack.encode(doubt)}
 
 
 def past_lost_numbers(records: list[tuple[str, bytes]], chance: int) -> dict[str, bytes]:
     """Likewise, if brokers that were given up may have issued the next ones."""
-    snapshot, skip = LedgerRows(records), LEAST_SKIP + chance % LEAST_SKIP
+    ledger, skip = LedgerRows(records), LEAST_SKIP + chance % LEAST_SKIP
     writes = {}
     for counter in _COUNTERS:
-        last = snapshot.row(Table.COUNTER, counter, int) or 0
+        last = ledger.row(Table.COUNTER, counter, int) or 0
         for key in (Table.COUNTER.key(counter), Table.SKIPPED.key(f"{counter}/{last + 1}")):
             writes[key] = msgspec.msgpack.encode(last + skip)
     return writes | past_lost_files(chance)
@@ -83,30 +83,30 @@ def past_lost_files(chance: int) -> dict[str, bytes]:
 def review_of(
     records: list[tuple[str, bytes]], *, is_logged: bool, is_after_halt: bool = False, seen: int | None = None
 ) -> dict[str, bytes]:
-    """To write with the recovery of that ledger. Releases before 0.4.0 logged no withdrawals.
+    """To write with the recovery of that ledger. Releases before 0.4.0 logged no revocations.
 
     `seen` is a write that controllers had time to hear of, if they may not have heard of the last.
     """
-    snapshot = LedgerRows(records)
-    sequence = max((each for _, each in snapshot.rows(Table.TERM, int)), default=0)
+    ledger = LedgerRows(records)
+    sequence = max((each for _, each in ledger.rows(Table.TERM, int)), default=0)
     sequence = sequence if seen is None else min(sequence, seen)
-    if halt := snapshot.row(Table.HALT, ONLY, Halt):  # its own last writes may be ones that nobody saw
+    if halt := ledger.row(Table.HALT, ONLY, Halt):  # its own last writes may be ones that nobody saw
         sequence = min(sequence, halt.shown_sequence)
-    earlier = snapshot.row(Table.DOUBT, ONLY, Doubt) or Doubt()
+    earlier = ledger.row(Table.DOUBT, ONLY, Doubt) or Doubt()
     review = earlier.review or Review(
-        last_withdrawal_in(snapshot), sequence if is_logged else None, skipped=_skipped_in(snapshot)
+        last_revocation_in(ledger), sequence if is_logged else None, skipped=_skipped_in(ledger)
     )
-    members = (each for _, each in snapshot.rows(Table.MEMBER, Member) if not each.revoked)
+    members = (each for _, each in ledger.rows(Table.MEMBER, Member) if not each.revoked)
     awaited = {each.name for each in members if each.role is Role.SITE}.difference(review.heard)
     review = replace(review, awaited=tuple(sorted(awaited)), is_after_halt=is_after_halt, has_new_token=False)
     return {_KEY: msgspec.msgpack.encode(Doubt(review=review))}
 
 
-def _skipped_in(snapshot: LedgerRows) -> tuple[int, ...]:
-    """A withdrawal of an earlier release follows the counter, even where that had skipped."""
-    logged = [each for _, each in snapshot.rows(Table.WITHDRAWAL, Withdrawal)]
+def _skipped_in(ledger: LedgerRows) -> tuple[int, ...]:
+    """A revocation of an earlier release follows the counter, even where that had skipped."""
+    logged = [each for _, each in ledger.rows(Table.REVOCATION, Revocation)]
     followed = {each.after for each in logged if not each.named_before}
-    followed.add(snapshot.row(Table.COUNTER, WITHDRAWAL_COUNTER, int) or 0)
+    followed.add(ledger.row(Table.COUNTER, REVOCATION_COUNTER, int) or 0)
     return tuple(sorted(followed.difference(each.number for each in logged)))
 
 
@@ -172,8 +172,8 @@ class LedgerTrust:
         return self._outbox.has_recovered
 
     @property
-    def last_withdrawal(self) -> int:
-        return self._outbox.last_withdrawal
+    def last_revocation(self) -> int:
+        return self._outbox.last_revocation
 
     def explain(self) -> str:
         return self._outbox.doubt.explain()
@@ -195,8 +195,8 @@ class LedgerTrust:
         """As `past_lost_files`."""
         self._outbox.skip_lost(SERIES_COUNTER)
 
-    def repeat_owed(self, snapshot: LedgerRows) -> None:
-        owed = sorted((each for _, each in snapshot.rows(Table.OWED, Withdrawal)), key=lambda w: w.number)
+    def repeat_owed(self, ledger: LedgerRows) -> None:
+        owed = sorted((each for _, each in ledger.rows(Table.OWED, Revocation)), key=lambda w: w.number)
         self.repeat_lost(owed)
         for each in owed:
             self._outbox.delete(Table.OWED.key(str(each.number)))
@@ -228,9 +228,9 @@ class LedgerTrust:
         if not self._enrolled(Role.HOST):  # any that it has no record of get the same time to call
             self._hosts.hear([], self._clock.now)
         has_all = False
-        if hello.withdrawals is not None and self._outbox.has_recovered:
-            genuine = sorted(filter(self._signer.made_withdrawal, hello.withdrawals), key=lambda w: w.number)
-            has_all = len(genuine) == len(hello.withdrawals) and self._has_no_gap(genuine)
+        if hello.revocations is not None and self._outbox.has_recovered:
+            genuine = sorted(filter(self._signer.made_revocation, hello.revocations), key=lambda w: w.number)
+            has_all = len(genuine) == len(hello.revocations) and self._has_no_gap(genuine)
             self.repeat_lost(genuine)
         doubt = self._outbox.doubt
         if doubt.unwitnessed and hello.is_new:
@@ -265,22 +265,22 @@ class LedgerTrust:
             self._settle(replace(self._outbox.doubt, review=replace(review, has_new_token=True)))
 
     def revoke_all_tokens(self) -> None:
-        """All but the review's own. Logging thousands would push the lost withdrawals out of the log."""
+        """All but the review's own. Logging thousands would push the lost revocations out of the log."""
         with self._outbox.unlogged():
             self._revoke_all_tokens()
-        self._outbox.withdraw(Withdrawn.USER_TOKENS, _EVERYONE)
+        self._outbox.log_revocation(Revoked.USER_TOKENS, _EVERYONE)
 
     def _revoke_all_tokens(self) -> None:
         for user in self._accounts.names():
             self._accounts.revoke(user)
         self._members.revoke_join_tokens()
 
-    def hear_client(self, token: str, stamp: Stamp | None, last_withdrawal: int) -> None:
+    def hear_client(self, token: str, stamp: Stamp | None, last_revocation: int) -> None:
         """An administrator's word is kept until the controllers have said whether that token was revoked."""
-        if self._accounts.may_report_withdrawals(token):
-            self.hear_administrator(stamp, last_withdrawal, may_end=self._accounts.may_end_review(token))
+        if self._accounts.may_report_revocations(token):
+            self.hear_administrator(stamp, last_revocation, may_end=self._accounts.may_end_review(token))
         elif self._accounts.belongs_to_an_administrator(token) and self._is_from_before_recovery(stamp):
-            digest, number = hash_token(token), self._within_lost_eras(last_withdrawal)
+            digest, number = hash_token(token), self._within_lost_eras(last_revocation)
             doubt = self._outbox.doubt
             if (review := doubt.review) and number > review.shown_early.get(digest, 0):
                 review = replace(review, shown_early=review.shown_early | {digest: number})
@@ -297,21 +297,21 @@ class LedgerTrust:
 
     def _with_what_was_shown_early(self, review: Review) -> Review:
         for digest, number in review.shown_early.items():
-            if self._accounts.is_an_administrators(digest) and self._outbox.lacks_withdrawal(number):
+            if self._accounts.is_an_administrators(digest) and self._outbox.lacks_revocation(number):
                 review = replace(review, shown_by_admin=max(number, review.shown_by_admin or 0))
         return replace(review, shown_early={})
 
-    def hear_administrator(self, stamp: Stamp | None, last_withdrawal: int, *, may_end: bool = True) -> None:
-        """A client is the one witness of what it withdrew while no controller listened."""
+    def hear_administrator(self, stamp: Stamp | None, last_revocation: int, *, may_end: bool = True) -> None:
+        """A client is the one witness of what it revoked while no controller listened."""
         doubt = self._outbox.doubt
-        number, review = last_withdrawal if self._is_from_before_recovery(stamp) else 0, doubt.review
+        number, review = last_revocation if self._is_from_before_recovery(stamp) else 0, doubt.review
         number = self._within_lost_eras(number)
-        if not review and self._outbox.lacks_withdrawal(number):
+        if not review and self._outbox.lacks_revocation(number):
             heard = tuple(sorted(self._enrolled(Role.SITE)))
             is_restored = self._outbox.floors.skip > 0  # and so has not reinstated any older token
             has_new_token = is_restored and self._accounts.rescue_token is not None
-            review = Review(self.last_withdrawal, None, heard, has_new_token=has_new_token)
-        if review and (may_end or self._outbox.lacks_withdrawal(number)):
+            review = Review(self.last_revocation, None, heard, has_new_token=has_new_token)
+        if review and (may_end or self._outbox.lacks_revocation(number)):
             number = max(number, review.shown_by_admin or 0)
             self._settle(replace(doubt, review=replace(review, shown_by_admin=number)))
 
@@ -342,19 +342,19 @@ class LedgerTrust:
         if not doubt.review:  # whose beginning has an entry
             self._accounts.note_acceptance()
         shown = (doubt.review and doubt.review.shown_by_admin) or 0
-        self._outbox.skip(WITHDRAWAL_COUNTER, max(0, shown - self._outbox.last_issued(WITHDRAWAL_COUNTER)))
+        self._outbox.skip(REVOCATION_COUNTER, max(0, shown - self._outbox.last_issued(REVOCATION_COUNTER)))
         for counter in _COUNTERS:
             self._outbox.skip_lost(counter)
         if doubt.review and not doubt.review.is_covered:
             self._control.sweep_all(Sweep(JobState.HELD, reason=MAY_BE_CANCELLED))
-            self._outbox.forgo_withdrawals()
+            self._outbox.forgo_revocations()
             self._members.revoke_unused_server_tokens()
         elif doubt.review and (doubt.review.lacks_saves or doubt.review.awaited):
             self._unheard.hold_jobs()
         self._settle(Doubt())
 
     def accept_recovered(self) -> None:
-        """It may well be a copy, but the recovery has allowed for all that it lacks, except withdrawals."""
+        """It may well be a copy, but the recovery has allowed for all that it lacks, except revocations."""
         self._settle(Doubt(review=self._outbox.doubt.review))
 
     def _enrolled(self, role: Role) -> set[str]:
@@ -369,7 +369,7 @@ class LedgerTrust:
             awaited = tuple(sorted(controllers.difference(review.heard)))
             if not awaited:
                 review = self._with_what_was_shown_early(review)
-            if not awaited and self._outbox.lacks_withdrawal(review.shown_by_admin or 0):
+            if not awaited and self._outbox.lacks_revocation(review.shown_by_admin or 0):
                 review = replace(review, is_covered=False)
             if set(review.awaited).difference(controllers, review.heard):  # revoked before it was heard
                 review = replace(review, lacks_saves=True, lacks_lists=True)
@@ -409,62 +409,62 @@ class LedgerTrust:
             return Doubt(copied=doubt.copied, review=doubt.review)
         return replace(doubt, missing_controllers=absent, missing_hosts=hosts)
 
-    def _has_no_gap(self, shown: list[Withdrawal]) -> bool:
+    def _has_no_gap(self, shown: list[Revocation]) -> bool:
         """Whether they lead back to those that the ledger had when its review began."""
         review = self._outbox.doubt.review
-        if not review or (len(shown) >= KEPT_WITHDRAWALS and shown[0].number > review.last_withdrawal):
+        if not review or (len(shown) >= KEPT_REVOCATIONS and shown[0].number > review.last_revocation):
             return False
         before = {each.after for each in shown}.difference((each.number for each in shown), review.skipped)
         return not any(
-            each > review.last_withdrawal or self._outbox.lacks_withdrawal(each) for each in before
+            each > review.last_revocation or self._outbox.lacks_revocation(each) for each in before
         )
 
-    def repeat_lost(self, genuine: list[Withdrawal]) -> None:
+    def repeat_lost(self, genuine: list[Revocation]) -> None:
         """However late a controller shows them."""
-        logged = self._outbox.withdrawals
-        forgotten_below = min(logged) if len(logged) >= KEPT_WITHDRAWALS else 0
-        members = (each for each in (*logged.values(), *genuine) if each.kind is Withdrawn.MEMBER)
+        logged = self._outbox.revocations
+        forgotten_below = min(logged) if len(logged) >= KEPT_REVOCATIONS else 0
+        members = (each for each in (*logged.values(), *genuine) if each.kind is Revoked.MEMBER)
         ordered = sorted(members, key=lambda each: each.number)
         last = {each.name.partition(" ")[0]: each for each in ordered}
         # A revocation shuts out every key of that name, and a replacement every earlier one.
         overtaken = set(ordered).difference(last.values())
-        for withdrawal in genuine:
-            if withdrawal.number > forgotten_below and withdrawal.number not in logged:
-                with self._outbox.repeating(withdrawal), suppress(TidepoolError):
-                    if withdrawal not in overtaken:
-                        self._repeat(withdrawal)
+        for revocation in genuine:
+            if revocation.number > forgotten_below and revocation.number not in logged:
+                with self._outbox.repeating(revocation), suppress(TidepoolError):
+                    if revocation not in overtaken:
+                        self._repeat(revocation)
 
-    def _repeat(self, withdrawal: Withdrawal) -> None:
-        name = withdrawal.name
-        match withdrawal.kind:
-            case Withdrawn.JOB:
+    def _repeat(self, revocation: Revocation) -> None:
+        name = revocation.name
+        match revocation.kind:
+            case Revoked.JOB:
                 self._control.cancel_again(name)
-            case Withdrawn.MEMBER if " " in name:
+            case Revoked.MEMBER if " " in name:
                 self._members.replace_again(name)
-            case Withdrawn.MEMBER:
+            case Revoked.MEMBER:
                 self._members.revoke(name)
-            case Withdrawn.TOKEN if " " in name:
+            case Revoked.TOKEN if " " in name:
                 name, campus, lab = name.split()
                 if self._members.get(name) is None:
                     self._members.add(Member(name, Role.HOST, campus, lab))
-            case Withdrawn.TOKEN if "/" in name:
+            case Revoked.TOKEN if "/" in name:
                 campus, _, name = name.partition("/")
                 if self._members.get(name) is None:
                     self._members.add(Member(name, Role.SITE, campus))
-            case Withdrawn.TOKEN:
+            case Revoked.TOKEN:
                 self._members.revoke_join_digest(name)
                 self._accounts.revoke_digest(name)
-            case Withdrawn.USER_TOKENS if name == _EVERYONE:
+            case Revoked.USER_TOKENS if name == _EVERYONE:
                 if self._outbox.doubt.review:  # later, it would leave no administrator
                     self._revoke_all_tokens()
-            case Withdrawn.USER_TOKENS:
+            case Revoked.USER_TOKENS:
                 self._accounts.revoke(name)
-            case Withdrawn.ADMIN_ROLE:
+            case Revoked.ADMIN_ROLE:
                 self._accounts.set_user(UserRequest(self._accounts.get(name).name, admin=False))
 
 
 def _reviewed(review: Review, name: str, stamp: Stamp | None, has_all: bool, hello: SiteHello) -> Review:
-    """A stamp that a host showed it says nothing of the withdrawals that a controller has."""
+    """A stamp that a host showed it says nothing of the revocations that a controller has."""
     own = hello.own_sequence
     was_there = review.sequence is not None and stamp and min(stamp.sequence, own) >= review.sequence
     if has_all and was_there:

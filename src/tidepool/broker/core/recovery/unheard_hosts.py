@@ -24,13 +24,13 @@ MAY_HAVE_JOINED = (
 
 
 class UnheardHosts:
-    def __init__(self, snapshot: LedgerRows, outbox: Outbox, members: Members, control: Control) -> None:
+    def __init__(self, ledger: LedgerRows, outbox: Outbox, members: Members, control: Control) -> None:
         self._outbox = outbox
         self._members = members
         self._control = control
-        self._names = set(snapshot.raw(Table.UNHEARD))
-        self.are_joins_logged = bool(snapshot.raw(Table.JOINS))  # so every broker is of 0.5.1 or later
-        if snapshot.is_empty:
+        self._names = set(ledger.raw(Table.UNHEARD))
+        self.are_joins_logged = bool(ledger.raw(Table.JOINS))  # so every broker is of 0.5.1 or later
+        if ledger.is_empty:
             self.note_logging(by_all=True)
 
     def note_logging(self, *, by_all: bool) -> None:

@@ -23,7 +23,7 @@ FALL_SECONDS = 30.0  # a new leader or controller has not yet heard from hosts t
 class Witnesses:
     def __init__(
         self,
-        snapshot: LedgerRows,
+        ledger: LedgerRows,
         outbox: Outbox,
         members: Members,
         directory: Directory,
@@ -35,7 +35,7 @@ class Witnesses:
         self._directory = directory
         self._assignments = assignments
         self._clock = clock
-        self._recorded = dict(snapshot.rows(Table.ATTENDANCE, Attendance))
+        self._recorded = dict(ledger.rows(Table.ATTENDANCE, Attendance))
         self._low_since: dict[CampusName, float] = {}
 
     @property

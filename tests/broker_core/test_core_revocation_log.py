@@ -1,4 +1,4 @@
-"""A review tells a lost withdrawal from a number that was skipped, and waits for every controller."""
+"""A review tells a lost revocation from a number that was skipped, and waits for every controller."""
 
 from typing import Literal
 
@@ -10,12 +10,12 @@ from tests.broker_core.harness import SIGNER, refused
 from tests.broker_core.test_core_access import restore, revoke_unheard_and_restore
 from tests.broker_core.test_core_trust import Witnessed
 from tidepool.broker.backup.restore import _recovered
-from tidepool.broker.core.outbox import WITHDRAWAL_COUNTER
+from tidepool.broker.core.outbox import REVOCATION_COUNTER
 from tidepool.broker.core.schema import LEAST_SKIP, Table
 from tidepool.model.errors import Code
+from tidepool.model.revocations import KEPT_REVOCATIONS, Revocation, Revoked
 from tidepool.model.site_messages import SiteHello
 from tidepool.model.views import JoinGrant, Role
-from tidepool.model.withdrawals import KEPT_WITHDRAWALS, Withdrawal, Withdrawn
 
 
 def test_a_later_cancellation_does_not_hide_the_revocation_that_the_administrators_client_knows_of():
@@ -26,7 +26,7 @@ def test_a_later_cancellation_does_not_hide_the_revocation_that_the_administrato
 
 
 @pytest.mark.parametrize("then_revokes", [False, True])
-def test_numbers_that_were_skipped_since_the_backup_are_not_taken_for_lost_withdrawals(then_revokes):
+def test_numbers_that_were_skipped_since_the_backup_are_not_taken_for_lost_revocations(then_revokes):
     pool = Witnessed()
     backup = list(pool.ledger.items())
     pool.restart()
@@ -36,7 +36,7 @@ def test_numbers_that_were_skipped_since_the_backup_are_not_taken_for_lost_withd
     if then_revokes:
         pool.core.accounts.revoke("bob")
     pool.flush()
-    given = pool.core.stamp(), pool.core.trust.last_withdrawal
+    given = pool.core.stamp(), pool.core.trust.last_revocation
     restore(pool, backup)
     pool.core.trust.hear_administrator(*given)
     assert not pool.core.trust.explain()
@@ -62,10 +62,10 @@ def test_a_revocation_on_a_disk_that_turns_out_to_be_old_takes_no_lost_ones_numb
     refused(Code.UNAUTHENTICATED, pool.core.accounts.authenticate, "bob-token")
 
 
-def test_withdrawals_that_were_given_up_are_still_missed_by_a_second_restore_of_that_backup():
+def test_revocations_that_were_given_up_are_still_missed_by_a_second_restore_of_that_backup():
     pool = Witnessed()
     backup = list(pool.ledger.items())
-    pool.withdraw_and_restore()
+    pool.revoke_and_restore()
     pool.kept = {"north": [], "south": []}
     pool.core.trust.accept()
     pool.connect("north", "south")
@@ -78,10 +78,10 @@ def test_withdrawals_that_were_given_up_are_still_missed_by_a_second_restore_of_
     assert "No controller knows of them all" in pool.core.trust.explain()
 
 
-def test_a_controller_that_has_dropped_its_oldest_withdrawals_never_covers_a_review():
+def test_a_controller_that_has_dropped_its_oldest_revocations_never_covers_a_review():
     pool = Witnessed()
     backup = list(pool.ledger.items())
-    for number in range(KEPT_WITHDRAWALS + 1):
+    for number in range(KEPT_REVOCATIONS + 1):
         pool.core.members.add_join_token(JoinGrant(Role.HOST, "north", "north-a"), str(number))
         pool.core.members.revoke_join_token(str(number))
     pool.flush()
@@ -110,7 +110,7 @@ def test_a_review_waits_for_a_controller_that_joined_since_the_backup(way_out):
     assert not pool.core.trust.explain()
 
 
-class ReleasedWithdrawal(msgspec.Struct, array_like=True):
+class ReleasedRevocation(msgspec.Struct, array_like=True):
     """All that a controller of f0639de can read and keep."""
 
     number: int
@@ -122,23 +122,23 @@ class ReleasedWithdrawal(msgspec.Struct, array_like=True):
 def revoke_as_released(pool, number, user):
     """Logs it as a broker of f0639de did, and leaves the token alone."""
     seal = SIGNER._mac("withdrawal", number, "tokens", user)
-    stored = msgspec.msgpack.encode(ReleasedWithdrawal(number, "tokens", user, seal))
-    pool.ledger[Table.WITHDRAWAL.key(str(number))] = stored
+    stored = msgspec.msgpack.encode(ReleasedRevocation(number, "tokens", user, seal))
+    pool.ledger[Table.REVOCATION.key(str(number))] = stored
     set_counter(pool, number)
     for kept in pool.kept.values():
-        kept.append(msgspec.msgpack.decode(stored, type=Withdrawal))
+        kept.append(msgspec.msgpack.decode(stored, type=Revocation))
 
 
 def set_counter(pool, number):
-    pool.ledger[Table.COUNTER.key(WITHDRAWAL_COUNTER)] = msgspec.msgpack.encode(number)
+    pool.ledger[Table.COUNTER.key(REVOCATION_COUNTER)] = msgspec.msgpack.encode(number)
 
 
 @pytest.mark.parametrize("skip", ["none", "before the last", "after the last"])
 @pytest.mark.parametrize("has_gap", [False, True])
-def test_withdrawals_from_before_an_upgrade_are_repeated_and_their_gaps_show(skip, has_gap):
+def test_revocations_from_before_an_upgrade_are_repeated_and_their_gaps_show(skip, has_gap):
     pool = Witnessed()
     pool.flush()
-    last = pool.core.trust.last_withdrawal + 1 + LEAST_SKIP * (skip == "before the last")
+    last = pool.core.trust.last_revocation + 1 + LEAST_SKIP * (skip == "before the last")
     revoke_as_released(pool, last, "nobody")
     set_counter(pool, last := last + LEAST_SKIP * (skip == "after the last"))
     backup = list(pool.ledger.items())
@@ -164,8 +164,8 @@ def test_a_controller_that_is_not_yet_upgraded_keeps_all_that_a_review_needs(joi
         pool.core.members.add_join_token(JoinGrant(Role.SITE, "east"), "token")
         pool.core.members.enrol("token", "east-site", "key", "east:1")
     pool.flush()
-    released = msgspec.convert(msgspec.to_builtins(pool.kept), dict[str, list[ReleasedWithdrawal]])
-    pool.kept = msgspec.convert(msgspec.to_builtins(released), dict[str, list[Withdrawal]])
+    released = msgspec.convert(msgspec.to_builtins(pool.kept), dict[str, list[ReleasedRevocation]])
+    pool.kept = msgspec.convert(msgspec.to_builtins(released), dict[str, list[Revocation]])
     restore(pool, backup)
     if joins:
         assert "waits for east-site" in pool.core.trust.explain()
@@ -174,8 +174,8 @@ def test_a_controller_that_is_not_yet_upgraded_keeps_all_that_a_review_needs(joi
     refused(Code.UNAUTHENTICATED, pool.core.accounts.authenticate, "bob-token")
 
 
-@pytest.mark.parametrize("change", [{"kind": Withdrawn.ADMIN_ROLE}, {"mac": "x/y"}])
-def test_a_controller_that_shows_a_withdrawal_that_does_not_verify_covers_no_review(change):
+@pytest.mark.parametrize("change", [{"kind": Revoked.ADMIN_ROLE}, {"mac": "x/y"}])
+def test_a_controller_that_shows_a_revocation_that_does_not_verify_covers_no_review(change):
     pool = Witnessed()
     backup = list(pool.ledger.items())
     pool.core.accounts.revoke("bob")

@@ -1,13 +1,16 @@
-"""Cancellations and revocations. Controllers keep the latest, so that an older ledger cannot undo them."""
+"""Revocations of access, and of jobs. Controllers keep the latest, so that an older ledger cannot undo them.
+
+Stored and sent, they have their first name, withdrawals.
+"""
 
 from enum import StrEnum
 
 from msgspec import Struct, field
 
-KEPT_WITHDRAWALS = 4_000
+KEPT_REVOCATIONS = 4_000
 
 
-class Withdrawn(StrEnum):
+class Revoked(StrEnum):
     """Add no kind: a controller that is not yet upgraded would drop its link."""
 
     JOB = "job"  # named USER/ID, and then as in `broker/core/recovery/cancellations.py`
@@ -18,11 +21,11 @@ class Withdrawn(StrEnum):
     ADMIN_ROLE = "admin"
 
 
-class Withdrawal(Struct, frozen=True, array_like=True):
+class Revocation(Struct, frozen=True, array_like=True):
     """Signed by a broker. Numbers may skip, so each names the one before it, and a gap shows."""
 
     number: int
-    kind: Withdrawn
+    kind: Revoked
     name: str
     mac: str = field(name="seal")  # AFTER/MAC, since an older controller would not keep another field
 
