@@ -6,8 +6,6 @@ import stat
 import sys
 from contextlib import suppress
 
-from tidepool.host.lending import wish
-
 
 def main() -> None:
     match sys.argv[1:]:
@@ -44,6 +42,8 @@ def _run_agent(directory: str) -> None:
 
 def _reclaim_at_once(directory: str) -> None:
     """Loading the command takes a tenth of a second. It then does this again, durably, and reports errors."""
+    from tidepool.host.lending import wish
+
     with suppress(OSError):
         if stat.S_ISFIFO(os.stat(os.path.join(directory, wish.DOORBELL)).st_mode):
             wish.reclaim(directory)

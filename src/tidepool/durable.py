@@ -4,6 +4,7 @@ import errno
 import logging
 import os
 import re
+import sys
 import tempfile
 from collections.abc import Callable, Iterator
 from contextlib import suppress
@@ -18,6 +19,8 @@ _TWICE = re.compile(rb"([0-9]+\n)\1")
 
 
 def sync_directory(path: Path) -> None:
+    if sys.platform == "win32":  # where a directory cannot be opened, and its changes are journalled
+        return
     descriptor = os.open(path, os.O_RDONLY | os.O_DIRECTORY)
     try:
         os.fsync(descriptor)
@@ -42,7 +45,8 @@ def write_file(
             file.flush()
             if owner:
                 os.fchown(descriptor, *owner)
-            os.fchmod(descriptor, mode)
+            if sys.platform != "win32":
+                os.fchmod(descriptor, mode)
             os.fsync(descriptor)
         os.replace(temporary, path)
     except BaseException:

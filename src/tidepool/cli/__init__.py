@@ -55,10 +55,22 @@ MODULES = {
     name: module for section in SECTIONS.values() for module, names in section.items() for name in names
 }
 
+NEED_LINUX = ("local", "deploy", "owner", "access", "backup")  # modules whose commands work on a node
+
 
 def _load(name: str) -> click.Command:
+    if sys.platform == "win32" and MODULES[name] in NEED_LINUX:
+        return _needs_linux(name)
     command: click.Command = getattr(import_module(f"tidepool.cli.{MODULES[name]}"), name)
     return command
+
+
+def _needs_linux(name: str) -> click.Command:
+    def refuse() -> None:
+        raise TidepoolError(Code.UNFIT_MACHINE, f"`tidepool {name}` needs Linux.")
+
+    anything = {"ignore_unknown_options": True, "allow_extra_args": True}
+    return click.Command(name, anything, refuse, help="Needs Linux.")
 
 
 class LazyGroup(click.Group):

@@ -33,6 +33,11 @@ def as_file_name(text: str) -> str:
     return os.fsdecode(text.encode(errors="surrogateescape"))
 
 
+def with_slashes(path: Path | str) -> str:
+    """On Windows, either kind of slash separates folders."""
+    return os.fspath(path).replace(os.sep, "/")
+
+
 def from_folder(folder: Path, path: str) -> str:
     """One that starts with a column is marked for `row_path`, since a row's value may be absolute."""
     return os.path.join(folder, *["."] * path.startswith("{"), path)
@@ -89,7 +94,7 @@ def input_sources(paths: Iterable[Path | str]) -> list[tuple[str, Path]]:
         if not os.path.exists(path):
             text = os.fspath(path)
             raise TidepoolError(Code.INVALID, f"The input {text!r} does not exist. {_advice_on(text)}")
-        sources.append((lands_as(os.fspath(path)), Path(path).absolute()))
+        sources.append((lands_as(with_slashes(path)), Path(path).absolute()))
     return sources
 
 

@@ -28,6 +28,6 @@ class LastStamp:
         if stamp and stamp != self._stamp:
             self._stamp = stamp
             if self._path:
-                flags = os.O_WRONLY | os.O_CREAT | os.O_NOFOLLOW
+                flags = os.O_WRONLY | os.O_CREAT | getattr(os, "O_NOFOLLOW", 0)
                 with suppress(OSError), open(os.open(self._path, flags, 0o600), "wb") as file:
                     file.write(stamp.ljust(_WIDTH).encode())

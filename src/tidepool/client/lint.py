@@ -84,6 +84,13 @@ def _of_own_program(program: str, file: Path) -> Iterator[str]:
         yield f"{program} is looked for on the host. To run the input of that name, write ./{program}."
     if not os.access(file, os.X_OK):
         yield f"{program} is not executable. Run: chmod +x {file}"
+    elif not _is_a_program(file):
+        yield f"{program} is no Linux program, and has no #! line. If it is a script, add one."
+
+
+def _is_a_program(file: Path) -> bool:
+    with file.open("rb") as reader:
+        return reader.read(8).removeprefix(_MARK.encode()).startswith((b"#!", b"\x7fELF"))
 
 
 def _windows_scripts(

@@ -10,6 +10,7 @@ import os
 import random
 import socket
 import ssl
+import sys
 import time
 from collections import deque
 from collections.abc import Callable, Mapping
@@ -283,8 +284,9 @@ class Transport:
 def _dial(address: Address, timeout: float) -> socket.socket:
     plain = socket.create_connection(split_address(address), timeout)
     plain.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-    # Or a write on a slow link would wait for megabytes to drain, and pass for silence.
-    plain.setsockopt(socket.IPPROTO_TCP, linux.TCP_NOTSENT_LOWAT, PIECE_BYTES)
+    if sys.platform != "win32":  # which lacks the option
+        # Or a write on a slow link would wait for megabytes to drain, and pass for silence.
+        plain.setsockopt(socket.IPPROTO_TCP, linux.TCP_NOTSENT_LOWAT, PIECE_BYTES)
     return plain
 
 

@@ -9,10 +9,12 @@ from pathlib import Path
 from typing import NamedTuple
 
 from tidepool.files.locked import Opener
+from tidepool.files.system import disk
 
 READ_AND_SEARCH = stat.S_IRUSR | stat.S_IXUSR
-_DIRECTORY = os.O_RDONLY | os.O_DIRECTORY | os.O_NOFOLLOW
-_FILE = os.O_RDONLY | os.O_NOFOLLOW | os.O_NONBLOCK | os.O_NOCTTY  # opening a FIFO must not wait for a writer
+_DIRECTORY = os.O_RDONLY | disk.O_DIRECTORY | disk.O_NOFOLLOW
+# Opening a FIFO must not wait for a writer.
+_FILE = os.O_RDONLY | disk.O_NOFOLLOW | disk.O_NONBLOCK | disk.O_NOCTTY
 
 
 class Place(NamedTuple):
@@ -53,11 +55,11 @@ class Cursor:
         elif self._bits:
             child, mode = _open_granting(parent, name, _DIRECTORY, self._bits)
         else:
-            child, mode = os.open(name, _DIRECTORY, dir_fd=parent), 0
+            child, mode = disk.open(name, _DIRECTORY, dir_fd=parent), 0
         if parent is not None:
             os.close(parent)
         self.descriptor = child
-        self._trail.append((os.fstat(child), mode))
+        self._trail.append((disk.fstat(child), mode))
 
     def leave(self, finish: Callable[[int], None] | None = None) -> None:
         """Goes up. `finish` gets the directory that was left; by default its mode is put back."""
@@ -65,20 +67,20 @@ class Cursor:
         self.descriptor = (
             (
                 (self._opener and self._opener.open(left, b"..", _DIRECTORY))
-                or os.open(b"..", _DIRECTORY, dir_fd=left)
+                or disk.open(b"..", _DIRECTORY, dir_fd=left)
             )
             if len(self._trail) > 1
             else -1
         )
         _, mode = self._trail.pop()
         try:
-            if self._trail and not os.path.samestat(os.fstat(self.descriptor), self._trail[-1][0]):
+            if self._trail and not os.path.samestat(disk.fstat(self.descriptor), self._trail[-1][0]):
                 self._let_go()
                 raise OSError(errno.EINVAL, "A directory was moved while it was being read")
             if finish:
                 finish(left)
             elif mode & self._bits != self._bits:
-                os.fchmod(left, mode)
+                disk.fchmod(left, mode)
         finally:
             os.close(left)
 
@@ -110,7 +112,7 @@ class Cursor:
     def file(self, place: Place) -> Iterator[int]:
         descriptor = open_file(*self.beside(place), force=bool(self._bits))
         try:
-            if not stat.S_ISREG(os.fstat(descriptor).st_mode):
+            if not stat.S_ISREG(disk.fstat(descriptor).st_mode):
                 raise OSError(errno.EINVAL, "It is no longer a regular file")
             yield descriptor
         finally:
@@ -118,7 +120,7 @@ class Cursor:
 
     def link_target(self, place: Place) -> bytes:
         directory, name = self.beside(place)
-        return os.readlink(name, dir_fd=directory)
+        return disk.readlink(name, dir_fd=directory)
 
     def _spare(self, parent: int | None, name: bytes) -> int | None:
         if not self._opener or self._opener.status(parent, name).st_mode & self._bits == self._bits:
@@ -134,20 +136,20 @@ class Cursor:
 
 def open_file(parent: int, name: bytes, force: bool, opener: Opener | None = None) -> int:
     try:
-        return os.open(name, _FILE, dir_fd=parent)
+        return disk.open(name, _FILE, dir_fd=parent)
     except PermissionError:
         if not force:
             raise
     if opener and (spared := opener.open(parent, name, _FILE)) is not None:
         return spared
     descriptor, mode = _open_granting(parent, name, _FILE, stat.S_IRUSR)
-    os.fchmod(descriptor, mode)
+    disk.fchmod(descriptor, mode)
     return descriptor
 
 
 def set_attributes(descriptor: int, mode: int, mtime_ns: int) -> None:
-    os.utime(descriptor, ns=(mtime_ns, mtime_ns))
-    os.fchmod(descriptor, mode)
+    disk.utime(descriptor, ns=(mtime_ns, mtime_ns))
+    disk.fchmod(descriptor, mode)
 
 
 def _open_granting(parent: int | None, name: bytes, flags: int, bits: int) -> tuple[int, int]:

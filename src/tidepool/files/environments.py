@@ -28,10 +28,21 @@ _MADE_AT = re.compile(rb"""^\s*(?:export )?VIRTUAL_ENV=["']?(/[^"'\n]+)""", re.M
 _BASE = re.compile(r"home\s*=\s*(/.*)")
 _NAMED_BY = {"pyvenv.cfg": _BASE, "bin/*": re.compile(r"(?:#! *|'''exec' [\"']?)(/[^\s\"']*)")}
 _NAMED_BY["lib/python*/site-packages/*.pth"] = re.compile(r"(/.*)")
+_NAMED_BY["lib/python*/site-packages/__editable__*.py"] = re.compile(r"MAPPING[^']*'[^']*': '(/[^']*)")
+_OTHER_SYSTEMS = {b"\xcf\xfa\xed\xfe": "macOS", b"\xca\xfe\xba\xbe": "macOS", b"MZ\x90\0": "Windows"}
+_PYTHONS = "bin/python", "bin/python3", "python.exe", "Scripts/python.exe"
 
 
 @contextmanager
 def packed_software(folder: Path) -> Iterator[Packed]:
+    for python in filter(os.path.isfile, map(folder.joinpath, _PYTHONS)):
+        with reading(Place(python.parent, os.fsencode(python.name))):
+            if system := _OTHER_SYSTEMS.get(_beginning(python)[:4]):
+                raise TidepoolError(
+                    Code.INVALID,
+                    f"{str(python)!r} is for {system}, and jobs run on Linux. Send an environment that was "
+                    "made for Linux, or use a container.",
+                )
     for line in _lines_that_lead_outside(folder, "pyvenv.cfg"):
         raise TidepoolError(
             Code.INVALID,
@@ -50,7 +61,7 @@ def packed_software(folder: Path) -> Iterator[Packed]:
 
 def unreachable_paths(folder: Path) -> Iterator[str]:
     """For each kind of file, the first line in that software which names something that no job will find."""
-    for pattern in ("*/pyvenv.cfg", "bin/*", "lib/python*/site-packages/*.pth"):
+    for pattern in ("*/pyvenv.cfg", *(each for each in _NAMED_BY if each != "pyvenv.cfg")):
         for line in _lines_that_lead_outside(folder, pattern):
             yield f"{line}, which is outside the software, so the job will not find it."
             break

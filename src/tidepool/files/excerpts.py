@@ -1,6 +1,6 @@
 """Putting a job's inputs together from parts of several bundles."""
 
-import os
+import posixpath
 from collections.abc import Iterable, Iterator
 from itertools import islice
 
@@ -37,7 +37,7 @@ class Tree:
         """At the paths that the job has them. As with any input, a link that would break becomes a copy."""
         links = links_in(self._items)
         top = links.way_to(wanted.path.encode() if wanted.job else entry_name(wanted.path).encode()).inside
-        name = b"" if wanted.lands_as == CONTENTS else os.path.normpath(wanted.lands_as.encode())
+        name = b"" if wanted.lands_as == CONTENTS else posixpath.normpath(wanted.lands_as.encode())
         if top is None or (top and not name and self._items[top].entry.kind is not Kind.DIRECTORY):
             where = f"among the results of {wanted.job}" if wanted.job else "among its inputs"
             raise TidepoolError(Code.INVALID, f"{wanted.path[:200]!r} is not {where}")
@@ -57,7 +57,7 @@ class Tree:
             if path and new_path:
                 yield self._items[path].at(new_path)
             for child in reversed(self._children.get(path, ())):
-                waiting.append((child, os.path.join(new_path, child.rpartition(b"/")[2])))
+                waiting.append((child, posixpath.join(new_path, child.rpartition(b"/")[2])))
 
 
 def _is_within(path: bytes, folder: bytes) -> bool:

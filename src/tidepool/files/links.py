@@ -3,7 +3,7 @@
 import stat
 from collections.abc import Callable, Container, Mapping
 from functools import cache
-from os.path import join, normpath, relpath
+from posixpath import join, normpath, relpath
 from typing import NamedTuple
 
 from tidepool.files.bundle import MAX_ENTRIES, parent_of

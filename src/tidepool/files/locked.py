@@ -13,7 +13,6 @@ from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 
 _NEW_USER = 0x10000000
-_HANDLE = os.O_PATH | os.O_NOFOLLOW
 
 
 class Opener:
@@ -43,8 +42,9 @@ class Opener:
     @contextmanager
     def handle(self, parent: int | None, name: bytes) -> Iterator[int]:
         """For looking at a name, even in a folder that may not be searched."""
-        if (handle := self.open(parent, name, _HANDLE)) is None:
-            handle = os.open(name, _HANDLE, dir_fd=parent)  # for its error
+        flags = os.O_PATH | os.O_NOFOLLOW  # not a constant, since a client on another system imports this
+        if (handle := self.open(parent, name, flags)) is None:
+            handle = os.open(name, flags, dir_fd=parent)  # for its error
         try:
             yield handle
         finally:

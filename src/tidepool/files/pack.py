@@ -36,6 +36,7 @@ from tidepool.files.bundle import (
 from tidepool.files.cursor import Cursor, Place
 from tidepool.files.items import items_of
 from tidepool.files.sources import clash, gather
+from tidepool.files.system import disk
 from tidepool.files.tree import Found, reading, too_large
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.formats import Format
@@ -126,7 +127,7 @@ class Packed(Description):
         with self._one_reader, Cursor(force=self._force) as cursor:
             for place, pieces in groupby(recipe, key=lambda piece: piece.place):
                 with reading(place), cursor.file(place) as descriptor:
-                    runs.extend(os.pread(descriptor, piece.length, piece.offset) for piece in pieces)
+                    runs.extend(disk.pread(descriptor, piece.length, piece.offset) for piece in pieces)
         return b"".join(runs)
 
 

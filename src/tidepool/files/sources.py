@@ -19,6 +19,7 @@ from tidepool.files import tree
 from tidepool.files.bundle import MAX_ENTRIES, is_safe_path, shown
 from tidepool.files.cursor import Cursor, Place
 from tidepool.files.links import MAX_HOPS, Links, Way, is_link
+from tidepool.files.system import disk
 from tidepool.files.tree import Found, reading, too_large
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.job_paths import SCRATCH, SOFTWARE
@@ -197,7 +198,7 @@ def _expand(cursor: Cursor, name: str, source: Path) -> Iterator[tuple[bytes, Fo
     real = Path(os.path.realpath(source))
     place = Place(real.parent, os.fsencode(real.name))
     with reading(place):
-        status = real.stat()
+        status = disk.stat(os.fsencode(real))
     if not (stat.S_ISDIR(status.st_mode) or stat.S_ISREG(status.st_mode)):
         raise TidepoolError(Code.INVALID, f"The input {str(source)!r} must be a file or a directory.")
     prefix = b""

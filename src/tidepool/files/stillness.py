@@ -3,6 +3,7 @@
 import logging
 import os
 import stat
+import sys
 import time
 from collections.abc import Iterable, Iterator
 from contextlib import suppress
@@ -70,7 +71,7 @@ def _outwait_resting_writers(files: dict[str, Found]) -> None:
         if stat.S_ISREG(found.status.st_mode) and 0 <= time.time() - found.status.st_mtime < SUSPECT_SECONDS
     }
     others = set(filter(str.isdigit, _names_in("/proc"))).difference(_callers()) if young else ()
-    for path, process in list(resting_writers(young, others)):
+    for path, process in list(resting_writers(young, others)) if others else ():  # only Linux has /proc
         if (until := young[path] + SUSPECT_SECONDS) > time.time():
             log.warning(
                 "Process %s may still write to %r. Waiting up to %d s.", process, path, SUSPECT_SECONDS
@@ -129,6 +130,8 @@ def _callers() -> Iterator[str]:
 
 
 def _names_in(folder: str) -> list[str]:
+    if sys.platform != "linux":
+        return []
     with suppress(OSError):
         return os.listdir(folder)
     return []

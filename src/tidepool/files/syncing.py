@@ -8,6 +8,7 @@ from pathlib import Path
 from tidepool import durable, linux
 from tidepool.files.bundle import Entry, Kind
 from tidepool.files.cursor import Cursor, Place
+from tidepool.files.system import disk
 
 MOST_SINGLY = 200
 
@@ -17,6 +18,8 @@ def sync_unpacked(directory: Path, entries: list[Entry], made: int) -> None:
 
     Syncing the whole disk also writes out the files of every job that runs on it, so that comes last.
     """
+    if sys.platform == "win32":  # which lets no user sync a whole disk
+        return _sync_each(directory.resolve(), entries, made)
     if len(entries) <= MOST_SINGLY:
         try:
             return _sync_each(directory.resolve(), entries, made)
@@ -38,10 +41,10 @@ def _sync_each(directory: Path, entries: list[Entry], made: int) -> None:
         for entry in entries:
             place = Place(directory, entry.path)
             if entry.kind is Kind.DIRECTORY:
-                os.fsync(cursor.directory(place))
+                disk.fsync(cursor.directory(place))
             elif entry.kind in (Kind.FILE, Kind.HARD_LINK):
                 with cursor.file(place) as descriptor:
-                    os.fsync(descriptor)
+                    disk.fsync(descriptor)
     device = directory.stat().st_dev
     for folder in (directory, *directory.parents[: made + 1]):
         if folder.stat().st_dev == device:

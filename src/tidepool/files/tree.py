@@ -12,6 +12,7 @@ from blake3 import blake3
 
 from tidepool.files.bundle import MAX_ENTRIES, MAX_PATH_BYTES, Entry, Extent, shown
 from tidepool.files.cursor import Cursor, Place
+from tidepool.files.system import disk
 from tidepool.model.errors import Code, TidepoolError
 
 PAGE_BYTES = 4096
@@ -33,11 +34,11 @@ def walk(cursor: Cursor, root: Path, *, fifos: bool = False) -> Iterator[Found]:
         parent = waiting.pop()
         with reading(Place(root, parent)):
             directory = cursor.directory(Place(root, parent))
-            names = sorted(map(os.fsencode, os.listdir(directory)))
+            names = sorted(map(os.fsencode, disk.listdir(directory)))
             count += len(names)
             if count > MAX_ENTRIES:
                 raise too_large(f"there are more than {MAX_ENTRIES:,} files")
-            statuses = [os.stat(name, dir_fd=directory, follow_symlinks=False) for name in names]
+            statuses = [disk.stat(name, dir_fd=directory, follow_symlinks=False) for name in names]
         for name, status in zip(names, statuses, strict=True):
             path = parent + b"/" + name if parent else name
             if len(path) > MAX_PATH_BYTES:
@@ -79,7 +80,7 @@ def _runs(descriptor: int, size: int) -> Iterator[tuple[int, bytes]]:
     while offset < size:
         if size - offset > READ_BYTES:
             offset = min(_next_data(descriptor, offset, size), size)
-        chunk = os.pread(descriptor, min(READ_BYTES, size - offset), offset)
+        chunk = disk.pread(descriptor, min(READ_BYTES, size - offset), offset)
         if not chunk:
             return
         start = 0
@@ -95,7 +96,7 @@ def _runs(descriptor: int, size: int) -> Iterator[tuple[int, bytes]]:
 
 def _next_data(descriptor: int, offset: int, size: int) -> int:
     try:
-        found = os.lseek(descriptor, offset, os.SEEK_DATA)
+        found = os.lseek(descriptor, offset, disk.SEEK_DATA)
     except OSError as error:
         if error.errno != errno.ENXIO:
             raise

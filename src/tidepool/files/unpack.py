@@ -1,12 +1,12 @@
 """Turning a bundle into files. Nothing is written through a link, and no file is lost unasked."""
 
 import errno
-import fcntl
 import os
 import random
 import shutil
 import stat
 import struct
+import sys
 import time
 from collections import Counter
 from collections.abc import Callable, Iterator
@@ -27,6 +27,7 @@ from tidepool.files.bundle import (
 )
 from tidepool.files.cursor import Cursor, Place, set_attributes
 from tidepool.files.items import Item, Rename, items_of, renamed, span_reader
+from tidepool.files.system import disk
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import Digest
 from tidepool.model.spec import Bundle
@@ -122,8 +123,8 @@ class Unpacking:
             if item.path in self._in_place and not item.entry.mode & stat.S_IWUSR:
                 with suppress(PermissionError):  # it is another user's
                     folder = cursor.directory(Place(self._root, item.path))
-                    if not ((mode := os.fstat(folder).st_mode) ^ item.entry.mode) & 0o077:
-                        os.chmod(folder, mode | stat.S_IWUSR)
+                    if not ((mode := disk.fstat(folder).st_mode) ^ item.entry.mode) & 0o077:
+                        disk.fchmod(folder, mode | stat.S_IWUSR)
                         yield item.path
 
     def _try(self, cursor: Cursor, item: Item, data: "_Data", names: "_Names") -> str:
@@ -149,7 +150,7 @@ class Unpacking:
         if entry.kind is Kind.DIRECTORY:
             names.require_free(entry.path)
             _remove(parent, name)
-            os.mkdir(name, entry.mode | stat.S_IRWXU, dir_fd=parent)
+            disk.mkdir(name, entry.mode | stat.S_IRWXU, dir_fd=parent)
             names.note(entry.path)
             return
         # A rename replaces a link that is in the way instead of following it, and never shows half a file.
@@ -171,7 +172,7 @@ class Unpacking:
         try:
             with Cursor() as other:
                 origin, first = other.beside(Place(self._root, self._first_names[item.inode]))
-                os.link(first, self._temporary, src_dir_fd=origin, dst_dir_fd=parent, follow_symlinks=False)
+                disk.link(first, self._temporary, src_dir_fd=origin, dst_dir_fd=parent, follow_symlinks=False)
         except OSError as error:
             if not self._excuses(error):
                 raise
@@ -181,14 +182,14 @@ class Unpacking:
     def _create(self, parent: int, item: Item, data: "_Data") -> None:
         entry, name = item.entry, self._temporary
         if entry.kind is Kind.SYMLINK:
-            os.symlink(entry.target, name, dir_fd=parent)
+            disk.symlink(entry.target, name, dir_fd=parent)
             os.utime(name, ns=(entry.mtime_ns, entry.mtime_ns), dir_fd=parent, follow_symlinks=False)
         elif entry.kind is Kind.FIFO:
-            os.mkfifo(name, 0o600, dir_fd=parent)
+            disk.mkfifo(name, 0o600, dir_fd=parent)
             os.utime(name, ns=(entry.mtime_ns, entry.mtime_ns), dir_fd=parent)
             os.chmod(name, entry.mode, dir_fd=parent)
         else:
-            descriptor = os.open(name, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600, dir_fd=parent)
+            descriptor = disk.open(name, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600, dir_fd=parent)
             try:
                 _write_extents(descriptor, entry, data.take(item))
                 self._set_attributes(descriptor, entry)
@@ -214,7 +215,7 @@ def survey(entries: list[Entry], directory: Path, *, overwrite: bool) -> set[byt
             place = Place(directory, entry.path)
             parent, name = cursor.beside(place)
             try:
-                mode = os.stat(name, dir_fd=parent, follow_symlinks=False).st_mode
+                mode = disk.stat(name, dir_fd=parent, follow_symlinks=False).st_mode
             except FileNotFoundError:
                 continue
             wanted = by_path[entry.target] if entry.kind is Kind.HARD_LINK else entry
@@ -240,7 +241,7 @@ def _is_same(cursor: Cursor, place: Place, mode: int, entry: Entry) -> bool:
         return False
     try:
         with cursor.file(place) as descriptor:
-            return os.fstat(descriptor).st_size == entry.size and tree.scan(descriptor).is_that_of(entry)
+            return disk.fstat(descriptor).st_size == entry.size and tree.scan(descriptor).is_that_of(entry)
     except PermissionError:
         return False
 
@@ -315,18 +316,18 @@ class _Names:
         """Unlike a rename, a link refuses a name that was taken an instant ago."""
         if not self._overwrite:
             try:
-                os.link(temporary, name, src_dir_fd=parent, dst_dir_fd=parent, follow_symlinks=False)
+                disk.link(temporary, name, src_dir_fd=parent, dst_dir_fd=parent, follow_symlinks=False)
             except OSError:  # or the disk has no hard links
                 self.require_free(path)
             else:
-                os.unlink(temporary, dir_fd=parent)
+                disk.unlink(temporary, dir_fd=parent)
                 return
-        os.rename(temporary, name, src_dir_fd=parent, dst_dir_fd=parent)
+        disk.rename(temporary, name, src_dir_fd=parent, dst_dir_fd=parent)
 
     def _status(self, path: bytes) -> os.stat_result | None:
         parent, name = self._cursor.beside(Place(self._root, path))
         with suppress(FileNotFoundError):
-            return os.stat(name, dir_fd=parent, follow_symlinks=False)
+            return disk.stat(name, dir_fd=parent, follow_symlinks=False)
         return None
 
 
@@ -335,7 +336,7 @@ def _write_extents(descriptor: int, entry: Entry, runs: Iterator[memoryview]) ->
     for offset, length in entry.extents:
         while length:
             run = run or next(runs)
-            written = os.pwrite(descriptor, run[:length], offset)
+            written = disk.pwrite(descriptor, run[:length], offset)
             run, offset, length = run[written:], offset + written, length - written
     if not entry.extents or sum(entry.extents[-1]) < entry.size:
         os.ftruncate(descriptor, entry.size)
@@ -343,7 +344,7 @@ def _write_extents(descriptor: int, entry: Entry, runs: Iterator[memoryview]) ->
 
 def _remove_remains(folder: int, stem: bytes) -> None:
     """Of an unpacking that was killed. One that is still at work fails, and puts nothing wrong in place."""
-    for name in map(os.fsencode, os.listdir(folder)):
+    for name in map(os.fsencode, disk.listdir(folder)):
         if name.startswith(stem):
             _remove(folder, name)
 
@@ -355,6 +356,11 @@ def taking_turns(directory: Path) -> Iterator[None]:
     `flock` is left to the user's own scripts. A folder takes only shared locks of the other kind, so each
     command takes one, and steps back while it finds another's.
     """
+
+    if sys.platform != "linux":
+        yield
+        return
+    import fcntl
 
     def ask(command: int, kind: int) -> int:
         return int(_LOCK.unpack(fcntl.fcntl(descriptor, command, _LOCK.pack(kind, os.SEEK_SET, 0, 0, 0)))[0])
@@ -376,4 +382,4 @@ def taking_turns(directory: Path) -> Iterator[None]:
 
 def _remove(parent: int, name: bytes) -> None:
     with suppress(FileNotFoundError):
-        os.unlink(name, dir_fd=parent)
+        disk.unlink(name, dir_fd=parent)

@@ -4,7 +4,6 @@ Only their blobs are kept. The unpacked files, among which may be devices and se
 moment in a folder that nobody else may enter.
 """
 
-import fcntl
 import os
 import sys
 import time
@@ -67,6 +66,8 @@ def bundle_of(image: Image, architecture: str) -> Cached:
 @contextmanager
 def _alone_in(cache: Path) -> Iterator[Path]:
     """Lends an empty folder."""
+    import fcntl  # not at the top, so that Windows gets as far as its refusal
+
     cache.mkdir(0o700, parents=True, exist_ok=True)
     with (cache / _LOCK).open("w") as lock:
         fcntl.flock(lock, fcntl.LOCK_EX)

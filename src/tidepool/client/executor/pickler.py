@@ -16,6 +16,7 @@ import sys
 import threading
 from collections.abc import Callable
 from enum import EnumMeta
+from pathlib import Path, WindowsPath
 from types import CodeType, FunctionType, ModuleType
 from typing import Any, NamedTuple
 from weakref import WeakSet
@@ -116,6 +117,8 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             return _LOCKS[type(value)], ()
         if value is sys.stdout or value is sys.stderr:  # which a notebook replaces
             return unpickling.attribute_of, ("sys", "stdout" if value is sys.stdout else "stderr")
+        if type(value) is WindowsPath:  # which Linux cannot make
+            return Path, (value.as_posix(),)
         if isinstance(value, decimal.Context) and value is decimal.getcontext():
             return decimal.getcontext, ()
         of: Any = type(value)

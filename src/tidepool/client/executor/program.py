@@ -72,6 +72,8 @@ class _Unpickler(pickle.Unpickler):
             return unpickling.class_once
         if module.startswith(f"{entry.PACKAGE_IN_A_JOB}."):
             module = module.replace(entry.PACKAGE_IN_A_JOB, entry.PACKAGE_AT_HOME, 1)
+        if module.startswith("pathlib") and name == "PosixPath":  # which Windows cannot make
+            return Path
         found: Callable[..., Any] = super().find_class(module, name)
         if module.startswith("cloudpickle") and name == "_class_setstate":
             return lambda kind, state: kind if kind in sent_classes else found(kind, state)
