@@ -496,6 +496,7 @@ class Client:
             Path(directory),
             progress,
             Fetching(overwrite, only, job.folder),
+            self.spec(job.id).work,
         )
 
     def cancel(self, job: JobId) -> int:

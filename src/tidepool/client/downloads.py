@@ -28,7 +28,6 @@ from tidepool.files.syncing import sync_unpacked
 from tidepool.files.unpack import NAMES_IN_A_REFUSAL, Unpacking, taking_turns
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import Digest, JobId
-from tidepool.model.job_paths import WORK
 from tidepool.model.spec import Bundle
 from tidepool.model.units import counted
 
@@ -94,11 +93,17 @@ def batch_of_results(transport: Transport, jobs: list[JobId]) -> list[dict[Diges
 
 
 def fetch_checkpoint(
-    transport: Transport, job: JobId, bundle: Bundle, directory: Path, progress: Progress, how: Fetching
+    transport: Transport,
+    job: JobId,
+    bundle: Bundle,
+    directory: Path,
+    progress: Progress,
+    how: Fetching,
+    work: str,
 ) -> list[str]:
-    """As `fetch_results`."""
+    """As `fetch_results`. The job's links know its directory as `work`."""
     path = f"/vault/jobs/{job}/checkpoint/{bundle.digest}"
-    return _fetch(_source(transport, path, {}), bundle, directory, progress, how, WORK)
+    return _fetch(_source(transport, path, {}), bundle, directory, progress, how, work)
 
 
 def _source(transport: Transport, path: str, known: dict[Digest, bytes]) -> BlobSource:

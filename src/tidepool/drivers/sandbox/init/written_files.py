@@ -3,10 +3,11 @@
 import os
 import time
 
+from tidepool.drivers.sandbox.init import work
 from tidepool.drivers.sandbox.init.inotify import ACCESS, NO_LINKS, OPEN, Inotify
 from tidepool.drivers.sandbox.init.procfs import live_pids, read_proc
 
-PLACES = ("/work", "/tmp", "/var/tmp", "/dev/shm")
+PLACES = work.WRITABLE
 MAX_WATCHED = 4096  # the kernel's limit is shared with other jobs
 TICK_SECONDS = 0.01  # a file's time may lag by that
 
@@ -82,7 +83,7 @@ def program_of(pid: str) -> "list[bytes]":
     try:
         with open(f"/proc/{pid}/cmdline", "rb") as file:
             words = file.read().split(b"\0")
-        if os.readlink(f"/proc/{pid}/exe").startswith("/work/") and b"/bin/" not in words[0]:
+        if os.readlink(f"/proc/{pid}/exe").startswith(f"{work.FOLDER}/") and b"/bin/" not in words[0]:
             return words[:1]
     except OSError:
         return []
@@ -142,7 +143,8 @@ def unappended_log(link: str) -> str:
     _, _, pid, _, number = link.split("/")
     flags = int(b"".join(read_proc(pid, f"fdinfo/{number}").split()[3:4]) or b"0", 8)
     is_log = flags & (os.O_ACCMODE | os.O_APPEND) == os.O_WRONLY
-    return path if is_log and (path := _target(link)).startswith("/work/") else ""
+    is_own = is_log and (path := _target(link)).startswith(f"{work.FOLDER}/")
+    return "/work" + path.removeprefix(work.FOLDER) if is_own else ""
 
 
 def _target(link: str) -> str:
