@@ -41,6 +41,7 @@ EXTREMES = {
     "success_codes": [(255,), tuple(range(85)), (-1,), (1 << 70,)],
     "after": [("1",), ("0",), ("9" * 100,), ("1.0", "1", "1")],
     "workdir": ["/", "/tmp/a b/\\", "/work/x", "/usr/x", "/" + "a/" * 500 + "a", "/dev/shm/x"],
+    "unsent": [True],
     "only_inputs": [(b"",), (b"../x",)],
     "job_data": [("1",), ("../1",)],
     "excerpts": [(Excerpt("x"),), (Excerpt("../x", job="1"),), (Excerpt("/", "x" * 300, "1"),)],

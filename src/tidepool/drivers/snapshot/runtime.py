@@ -10,6 +10,7 @@ from tidepool.drivers.interface import Launch, Sandbox
 from tidepool.drivers.snapshot import proof
 from tidepool.drivers.snapshot.platform import has_been_upgraded, this_platform
 from tidepool.drivers.snapshot.sandbox import SnapshotSandbox
+from tidepool.drivers.snapshot.watched_sandbox import WatchedSandbox
 from tidepool.engine.source import NoEngine
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.spec import JobSpec
@@ -39,7 +40,8 @@ class SnapshotRuntime:
         """Any restore is over when this returns. Cancelling it ends the restore, and leaves nothing."""
         if has_been_upgraded():  # the job was sent here for the release that the host offered
             raise TidepoolError(Code.UNFIT_MACHINE, "The host's OS release has just changed.")
-        sandbox = SnapshotSandbox(shutil.which("bwrap") or "/usr/bin/bwrap", launch, this_platform())
+        kind = WatchedSandbox if launch.spec.unsent else SnapshotSandbox
+        sandbox = kind(shutil.which("bwrap") or "/usr/bin/bwrap", launch, this_platform())
         try:
             await sandbox.started()
         except BaseException:

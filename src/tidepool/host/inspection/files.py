@@ -27,6 +27,7 @@ from tidepool.model.live import (
     escaped,
     unescaped,
 )
+from tidepool.model.unsent import is_placeholder
 
 MOST_STEPS = 256  # along a path and its links. Each takes a descriptor.
 ENTRY_BYTES = 64  # in an answer, besides its name and its target
@@ -57,6 +58,8 @@ class JobFiles:
         with self._reached(query.path) as handle:
             if (kind := _kind(status := os.fstat(handle))) != "file":
                 raise TidepoolError(Code.INVALID, f"{_shown(query.path)} is a {kind}, and not a plain file.")
+            if is_placeholder(status):  # and opening it would fail the job
+                raise TidepoolError(Code.INVALID, f"{_shown(query.path)} was not sent to the job.")
             with _opened(handle) as file:
                 size, offset, is_cut = status.st_size, query.offset, False
                 if offset is None:

@@ -1,0 +1,50 @@
+# A Snakemake job's path, and the files that it is not sent
+
+## The problem
+
+A job's folder was `/work`, so `realpath` wrote paths that meant nothing at home ([7612](bugs/7612-absolute-paths-in-outputs.md)), and the plugin rewrote paths inside pickled values to make up for it.
+An unsent file was a hole that could not be read. A tool that skips what it cannot read went on with its defaults, and succeeded ([5606](bugs/5606-tool-ignores-unsent-settings.md)).
+
+## The path
+
+| Option | Verdict |
+|---|---|
+| A second mount beside `/work` | Four lines in a trial. But each file then has two names, a rename between them fails, and the snapshot's walk takes the second for a tree that never changes. |
+| A link at home's path | `realpath` sees through it. |
+| One mount, in place of `/work` | Chosen, as the spec's `workdir`. Each guard has one prefix, which is now a value. |
+
+Hosts offer the field as a feature, so an old one never gets such a job. The path may lie in `/tmp`, which the job can change, so a link on the way there is refused before bubblewrap could follow it.
+
+A wrong guess: that a link at `/work` would do for the engine's search for watched files. `nftw` drops the trailing slash and does not follow it, so such snapshots were declined. The engine now reads the path from a link of the sandbox's.
+
+The directory is the lowest folder that holds all of a rule's files, and it rises to take in an absolute path that the rule names. So such inputs work, and such a label is a placeholder.
+A path that shares only `/` or `/tmp` with the project is still refused. A mount for each top folder would end that, and was not built.
+
+## The watch
+
+| Option | Verdict |
+|---|---|
+| Unreadable placeholders | A refused `open` leaves no event and no time. |
+| Access times | `cp` of a hole reads nothing. |
+| inotify in the job | Every snapshot was declined, as a capture opens the files too. |
+| Process 1 answers each `open`, through seccomp | Every open of every file would wait for Python. Not built. |
+| fanotify, which tells the agent's opens from the job's | It merges events, so "read, then overwritten" looks like "overwritten, then read". Not built. |
+| inotify in the agent, on each placeholder | Chosen. A job that keeps to its own files causes no event. |
+
+- **The host's own opens.** Only a capture opens a file that is all hole. The watch is read to its end once the job is frozen, and is deaf until it resumes. If the job was not held all that time, or the queue overflowed, the instance is lost and goes back to its last snapshot. No snapshot follows a use.
+- **Restores.** A placeholder is known by the nanoseconds of its time, which travel with it through renames. One that loses them, as by `utime`, counts as used.
+- **Overwriting is no use,** or a workflow would fail on every `Rplots.pdf` that a local run had left. But `>` and `>>` both give an open and then a change. So a placeholder is setuid: a truncation clears that bit and changes the size in one event, and a write takes two. A file that still has a hole afterwards was only resized, and counts as used.
+- **Many files.** A user has some 60,000 watches for 8 GB. Past 20,000 in a job, files are watched through their folders. That misses an open through a hard link in another folder, if the link is gone again by the job's end.
+- **Links and moves** open nothing. The plugin looks for them when the rule ends.
+
+This replaced the guesses from holes and access times about what had been appended, torn or read.
+
+## What users gain and lose
+
+To be measured.
+
+## Left
+
+- Beyond 5,000 names in folders that nothing was seen to use, a folder is not listed. Opening a name that is not there leaves no event, so a tool can still go on without such a file, or one in `.git`.
+- A project directly in `/data`, `/tmp` or `/` can no longer reach `../other` there, and one under `/usr` or `/etc` cannot run at all. Both fail at once, and say why. A link from the project mends the first.
+- The watch ran only on Linux 7.3, on ext4 and tmpfs. The order of a truncation's events was reasoned for older kernels, and not run.

@@ -1,0 +1,180 @@
+"""Lays out a job's placeholders, and hears from the kernel when one is used. See journal/unsent-files.md."""
+
+import ctypes
+import errno
+import os
+import stat
+import struct
+from collections.abc import Iterator
+from contextlib import suppress
+from dataclasses import dataclass
+from pathlib import Path
+
+import msgspec
+
+from tidepool.drivers.sandbox.folders import open_under
+from tidepool.files import tree
+from tidepool.files.cursor import Cursor, Place
+from tidepool.model.unsent import LIST, MARK, MOST_UNSENT, Unsent, is_placeholder
+
+MOST_OWN_WATCHES = 20_000  # a user has some 60,000 for 8 GB, so further files are watched by their folders
+_MOST_LIST_BYTES = 128 << 20
+_ACCESS, _MODIFY, _ATTRIB, _CLOSE, _OPEN = 0x1, 0x2, 0x4, 0x18, 0x20
+_MOVED_FROM, _MOVED_TO, _DELETE, _OVERFLOW, _IGNORED, _NO_LINKS = 0x40, 0x80, 0x200, 0x4000, 0x8000, 0x2000000
+_USES = _ACCESS | _MODIFY | _ATTRIB | _CLOSE | _OPEN
+# Only a truncation changes a file's size and clears its setuid bit in one event. A write takes two.
+_TRUNCATED = _MODIFY | _ATTRIB
+_FAULTS_OF_THE_LIST = (errno.ENOENT, errno.ENAMETOOLONG, errno.EFBIG, errno.EINVAL)
+_EVENT = struct.Struct("iIII")
+_libc = ctypes.CDLL(None, use_errno=True)
+
+
+class Used(Exception):
+    """The text is the placeholder's path."""
+
+
+class LostEvents(Exception):
+    """Any placeholder may have been used."""
+
+
+def lay_out(work: Path) -> bool:
+    """Replaces the list with what it names. False if that was done before. Raises ValueError."""
+    try:
+        with open_under(work, LIST) as file:
+            listed = msgspec.msgpack.decode(file.read(_MOST_LIST_BYTES), type=list[Unsent])
+    except FileNotFoundError:
+        return False
+    if len(listed) > MOST_UNSENT:
+        raise ValueError(f"it has over {MOST_UNSENT:,} names")
+    with Cursor(force=True) as cursor:
+        for each in listed:
+            if not {b"", b".", b".."}.isdisjoint(each.path.split(b"/")):
+                raise ValueError(f"{each.path[:200]!r} is not a path in the job's directory")
+            try:
+                _make(*cursor.beside(Place(work, each.path)), each)
+            except (FileExistsError, NotADirectoryError):  # an input is there, or a link to its software
+                continue
+            except (OSError, OverflowError) as error:
+                if isinstance(error, OSError) and error.errno not in _FAULTS_OF_THE_LIST:
+                    raise
+                raise ValueError(f"{each.path[:200]!r} cannot be made") from None
+    (work / LIST).unlink()
+    return True
+
+
+def _make(folder: int, name: bytes, unsent: Unsent) -> None:
+    if stat.S_ISDIR(unsent.mode):
+        os.mkdir(name, dir_fd=folder)
+        os.chmod(name, unsent.mode & 0o777 | 0o300, dir_fd=folder)
+        return
+    file = os.open(name, os.O_WRONLY | os.O_CREAT | os.O_EXCL, dir_fd=folder)
+    try:
+        os.ftruncate(file, unsent.size)
+        os.fchmod(file, unsent.mode & 0o777 | 0o600)
+        os.utime(file, ns=(unsent.modified * 10**9 + MARK,) * 2)
+        if os.fstat(file).st_mtime_ns % 10**9 != MARK:
+            raise OSError(errno.ENOTSUP, "its disk keeps no nanoseconds in files' times")
+    finally:
+        os.close(file)
+
+
+@dataclass(slots=True)
+class _Placeholder:
+    path: bytes
+    inode: int
+    size: int
+
+
+class Watch:
+    """Make it while nothing runs in the folder. The kernel does not say who opened a file."""
+
+    def __init__(self, work: Path) -> None:
+        self._work = work
+        self._watched: dict[tuple[int, bytes], _Placeholder] = {}  # with a name if the watch is its folder's
+        self._opened: dict[tuple[int, bytes], _Placeholder] = {}  # and not yet known to have been emptied
+        self._changed: set[tuple[int, bytes]] = set()  # in their attributes
+        self.descriptor = _checked(_libc.inotify_init1(os.O_CLOEXEC | os.O_NONBLOCK))
+        try:
+            with Cursor(force=True) as cursor, Cursor(force=True) as walker:
+                marked = [each for each in tree.walk(walker, work) if is_placeholder(each.status)]
+                for place, status in marked:
+                    self._add(*cursor.beside(place), place.path, status)
+        except BaseException:
+            self.close()
+            raise
+
+    def close(self) -> None:
+        os.close(self.descriptor)
+
+    def check(self) -> None:
+        """Raises `Used` or `LostEvents`. A file that is being opened may yet be emptied, and so passes."""
+        for key, mask in self._events():
+            if mask & _OVERFLOW:
+                raise LostEvents
+            if not (file := self._watched.get(key)):
+                continue
+            if mask & (_IGNORED | _DELETE | _MOVED_TO) and key not in self._opened:
+                del self._watched[key]
+            elif mask & _TRUNCATED == _TRUNCATED:
+                self._release(key, file)
+            elif mask & _OPEN:
+                self._opened[key] = file
+            elif mask & (_ACCESS | _MODIFY | _MOVED_FROM) or (mask & _CLOSE and key in self._opened):
+                raise Used(os.fsdecode(file.path))
+            elif mask & _ATTRIB:
+                self._changed.add(key)
+
+    def check_still(self) -> None:
+        """Likewise, while nothing runs. It blocks. One that has lost its mark would pass for a real file."""
+        self.check()
+        for file in self._opened.values():
+            raise Used(os.fsdecode(file.path))
+        changed = {each.inode: each for key in self._changed if (each := self._watched.get(key))}
+        self._changed.clear()
+        with Cursor(force=True) as cursor:
+            for _, status in tree.walk(cursor, self._work) if changed else ():
+                if status.st_ino in changed and not (
+                    is_placeholder(status) and status.st_mode & stat.S_IRUSR
+                ):
+                    raise Used(os.fsdecode(changed[status.st_ino].path))
+
+    def forget(self) -> None:
+        """What the host itself has done since `check_still`."""
+        for _ in self._events():
+            pass
+
+    def _add(self, folder: int, name: bytes, path: bytes, status: os.stat_result) -> None:
+        if not status.st_mode & stat.S_ISUID:
+            os.chmod(name, status.st_mode | stat.S_ISUID, dir_fd=folder)
+        if len(self._watched) < MOST_OWN_WATCHES or status.st_nlink > 1:
+            within, mask, name = name, _USES | _NO_LINKS, b""
+        else:
+            within, mask = b".", _USES | _MOVED_FROM | _MOVED_TO | _DELETE
+        watch = _libc.inotify_add_watch(self.descriptor, b"/proc/self/fd/%d/%s" % (folder, within), mask)
+        self._watched[_checked(watch), name] = _Placeholder(path, status.st_ino, status.st_size)
+
+    def _release(self, key: tuple[int, bytes], file: _Placeholder) -> None:
+        """The job has replaced its contents, unless it only gave it another size."""
+        del self._watched[key]
+        self._opened.pop(key, None)
+        if not key[1]:
+            _libc.inotify_rm_watch(self.descriptor, key[0])
+        with suppress(OSError), open_under(self._work, os.fsdecode(file.path)) as now:
+            size = min(file.size, os.fstat(now.fileno()).st_size)  # first, as it may be growing
+            if os.lseek(now.fileno(), 0, os.SEEK_HOLE) < size:
+                raise Used(os.fsdecode(file.path))
+
+    def _events(self) -> Iterator[tuple[tuple[int, bytes], int]]:
+        with suppress(BlockingIOError):
+            while events := os.read(self.descriptor, 1 << 16):
+                at = 0
+                while at < len(events):
+                    watch, mask, _, length = _EVENT.unpack_from(events, at)
+                    at += _EVENT.size + length
+                    yield (watch, events[at - length : at].rstrip(b"\0")), mask
+
+
+def _checked(result: int) -> int:
+    if result < 0:
+        raise OSError(ctypes.get_errno(), f"inotify refused a watch: {os.strerror(ctypes.get_errno())}")
+    return result

@@ -1,0 +1,98 @@
+"""A job that uses a file which was not sent never succeeds, on whichever host it then is."""
+
+import os
+import stat
+from pathlib import Path
+
+import msgspec
+import pytest
+
+from tidepool.drivers.snapshot import placeholders
+from tidepool.model.job import Cause, Outcome
+from tidepool.model.unsent import LIST, Unsent
+
+FILES = [Unsent(b"d", stat.S_IFDIR | 0o755, 0, 0)] + [
+    Unsent(name, stat.S_IFREG | 0o644, size, 1000)
+    for name, size in [(b"d/empty", 0), (b"d/own.ini", 9), (b"d/large", 10**11), (b"d/other", 5000)]
+]
+MOVE = "touch waiting; while [ -e waiting ]; do sleep 0.01; done"
+MAP = "import mmap, os; f = os.open('d/own.ini', os.O_RDWR); %s; mmap.mmap(f, 0)[0]"
+
+
+@pytest.fixture(params=["each file", "folders"])
+def begin(start, request, monkeypatch):
+    if request.param == "folders":
+        monkeypatch.setattr(placeholders, "MOST_OWN_WATCHES", 0)
+    return lambda script, files=FILES: start(
+        script, inputs={LIST: msgspec.msgpack.encode(files)}, unsent=True
+    )
+
+
+@pytest.mark.parametrize(
+    "use",
+    [
+        "cat d/own.ini",
+        "cp d/own.ini copy",
+        ": <d/own.ini; rm d/own.ini",
+        "x=$(cat d/own.ini); echo $x >d/own.ini",
+        "echo more >>d/own.ini; echo new >d/own.ini",
+        "exec 3<d/own.ini; setsid sleep 99 >&- 2>&- &",
+        "mv d/own.ini moved; cat moved",
+        "python3 -c \"import os; os.utime('d/own.ini')\"",
+        f'python3 -c "{MAP % "pass"}"',
+        f'python3 -c "{MAP % "os.ftruncate(f, 99)"}"',
+    ],
+)
+async def test_any_use_fails_the_job_and_names_the_file(begin, use):
+    outcome = (await (await begin(f"rm d/large; {use}\ntrue")).finish()).outcome
+    assert (outcome.cause, outcome.exit_code) == (Cause.EXITED, 1)
+    assert "'/work/d/own.ini', which was not sent" in outcome.detail
+
+
+async def test_looks_replacements_and_the_hosts_own_captures_are_no_use(begin):
+    looks = "ls d; stat -c %s d/large; cat d/empty; find . -size +1G; chmod -R g+w d"
+    job = await begin(f"{looks}; {MOVE}; echo new >d/own.ini; cat d/own.ini; {MOVE}; cat d/own.ini; rm d/*")
+    for _ in range(2):
+        assert await job.at_move()
+        await job.rehearse()
+        await job.restore(await job.save())
+        job.go_on()
+    result = await job.finish()
+    assert result.outcome == Outcome(Cause.EXITED, 0)
+    assert result.stdout.split() == f"empty large other own.ini {10**11} ./d/large new new".split()
+
+
+@pytest.mark.parametrize("is_restored", [False, True])
+async def test_it_is_still_watched_after_a_snapshot(begin, is_restored):
+    job = await begin(f"mv d e; rm e/large; {MOVE}; cat e/other; true")
+    assert await job.at_move()
+    saved = await job.save()
+    if is_restored:
+        await job.restore(saved)
+    job.go_on()
+    assert "other', which was not sent" in (await job.finish()).outcome.detail
+
+
+async def test_one_that_holds_a_placeholder_open_is_not_saved(begin):
+    job = await begin(f"rm d/large; exec 3<d/other; {MOVE}")
+    assert await job.at_move()
+    assert await job.save() is None
+    assert "other', which was not sent" in (await job.finish()).outcome.detail
+
+
+def test_a_watch_that_has_lost_events_says_so(tmp_path):
+    (tmp_path / LIST).write_bytes(msgspec.msgpack.encode(FILES))
+    placeholders.lay_out(tmp_path)
+    watch = placeholders.Watch(tmp_path)
+    for turn in range(int(Path("/proc/sys/fs/inotify/max_queued_events").read_text()) + 1):
+        os.chmod(tmp_path / "d" / ("own.ini", "other")[turn % 2], 0o600)
+    with pytest.raises(placeholders.LostEvents):
+        watch.check()
+    watch.close()
+
+
+@pytest.mark.parametrize("path", [b"../x", b"/x", b"no/folder", b"x" * 300, b"a\0b"])
+async def test_a_bad_list_fails_the_job_and_not_the_host(start, path):
+    listed = msgspec.msgpack.encode([Unsent(path, stat.S_IFREG, 1, 0)])
+    job = await start("true", inputs={LIST: listed}, unsent=True)
+    assert (await job.sandbox.next_event()).cause is Cause.CANNOT_START
