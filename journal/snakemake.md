@@ -15,9 +15,20 @@ A missing sheet fails loudly. A missing *name* does not: `len(SAMPLES)` is just 
 | Run `shell` rules without Snakemake | Quicker, but `run` and `script` rules need the other way too. |
 | That list, and whatever the Snakefile was seen to open, list or look for | Chosen, and the only one built. |
 
-An audit hook sees opens and listings. `os.stat` raises no event, so it is wrapped. A name that was not opened becomes a hole of the file's size that cannot be read, so a rule that uses an undeclared file fails.
+An audit hook sees opens and listings. `os.stat` raises no event, so it is wrapped. A name that was not opened becomes a hole of the file's size that cannot be read, so a rule that uses an undeclared file fails. The host now [watches those](unsent-files.md).
 
 Jobs get the environment that Snakemake runs in. If its Python cannot travel, as with pyenv's, its packages go alone and run with the host's Python of that version.
+
+## A run that is cut off
+
+Closing the terminal left jobs running, and the next run repeated them. Cancelling on `SIGHUP` would throw their hours away, and does nothing for a power cut.
+So each job has a note in `.snakemake/tidepool`, by its outputs, and a digest of its command, values and sent files in its variables. The next run takes over a job whose digest is the same, and removes any other.
+
+The digest leaves out the environment's files, which change as Python compiles them, and which Snakemake does not track either. A rule that uses a set of texts has another digest in each process, and runs again. The first run's cancelled job of uploads stays until the pool drops it.
+
+## Storage plugins
+
+Jobs have no network, so the submitter retrieves inputs and stores outputs, and the job's Snakemake is told that no file is in storage. Local copies stay in `.snakemake/storage`.
 
 ## What failed
 
@@ -40,6 +51,6 @@ The example also ran in a default container of Debian 12, from a venv of Debian 
 
 ## Left
 
-- What a Snakefile reads through another program, or a native library, is not seen. Such a file must be declared, or tracked by git.
+- What a Snakefile reads through a native library, or by a program whose command does not name it, is not sent. Such a file must be declared, or tracked by git.
 - Files pass through the user's machine, since Snakemake decides what to run from its own disk.
-- Absolute paths, and a rule's own `conda` or `container` under `--sdm`, are refused.
+- A rule's own `conda` or `container` under `--sdm` is refused.

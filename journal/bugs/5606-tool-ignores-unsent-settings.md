@@ -13,6 +13,10 @@ Sending every small file would send credentials that lie in the project.
 
 **Fix.** The small files that a rule's command, `params` or `script` names are read for names, and the small files that they name are sent too, through any chain of scripts. A sample sheet's large files stay, or each job would get every sample.
 
-**Open.** A name that is computed, or built into an installed tool, is in no text.
+That missed a name that is computed, or built into an installed tool.
 
-**Tests.** `tests/cli/test_snakemake.py::test_a_tool_does_not_go_on_without_settings_that_were_not_sent`, whose second case is an expected failure. The test after it now computes its file's name, as a plain one is rightly sent.
+**Tests.** `tests/cli/test_snakemake.py::test_a_tool_does_not_go_on_without_settings_that_were_not_sent`.
+
+**Second fix.** The host [watches readable placeholders](../unsent-files.md), so any tool that opens one fails its job by name. Variables, and what the Snakefile's own programs write, are stated limits. `tests/snapshot/test_unsent_files.py` has the watch's tests.
+
+**Open.** A file in a folder that was not listed has no placeholder. The expected failure is `test_nor_without_settings_in_a_folder_too_large_to_list`.

@@ -1,6 +1,6 @@
 # 8510: a Snakemake job replaced earlier files in its folder of logs
 
-State: partly fixed. Found by independent testing of connectors.
+State: fixed. Found by independent testing of connectors.
 
 **Seen.** A tool that picks the next free `version_N` wrote over `version_0`, and `>>history.csv` lost its earlier lines.
 
@@ -10,8 +10,10 @@ State: partly fixed. Found by independent testing of connectors.
 
 **Fix.** Only of the loss: a file that is replaced there is first copied into `.snakemake`, and named.
 
-**Cost.** Those copies stay until she deletes them.
-
-**Test.** The expected failure `test_a_job_adds_to_an_earlier_log`, which fails outright if the earlier log is gone.
+**Test.** `test_a_job_adds_to_an_earlier_log`, and the two after it.
 
 Independent testing found that a folder which a link replaced was still deleted. It is now kept too.
+
+**Second fix.** The folder is sent as an input, and nothing is copied into `.snakemake`. Of two jobs that change one log, the later fails. At first, two that came home at once could each find it unchanged, and a line was lost in silence, so one job's files are now checked and placed under a lock.
+
+**Cost.** Each job is sent the whole folder, which must fit its disk.

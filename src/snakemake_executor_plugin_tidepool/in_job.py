@@ -14,7 +14,7 @@ from contextlib import suppress
 from functools import partial
 from itertools import chain, repeat
 from pathlib import Path, PurePath
-from stat import S_IMODE, S_IRUSR, S_ISREG
+from stat import S_ISUID
 from types import FunctionType
 from typing import Any, NamedTuple
 from urllib.parse import quote, unquote
@@ -22,7 +22,6 @@ from urllib.parse import quote, unquote
 PROGRAM, PLAN, CHANGES = ".tidepool-snakemake.py", ".tidepool-plan", ".tidepool-changes"
 LOOKS, COMPLAINT = ".tidepool-looks.py", ".tidepool-complaint"
 SNAKEFILE = ""  # among the names of modules
-_UNREADABLE, _END_BYTES = 0o200, 4096
 _PATH_BEGINS, _IN_A_PATH = r"(?<![\w./})*-])", r"""[^\s'"`;|&<>():,]"""
 
 
@@ -36,12 +35,10 @@ class Seen(NamedTuple):
 
 
 class Change(NamedTuple):
-    """What a job did to a path. The last two are for a placeholder that still has some of its zeros."""
+    """What a job did to a path."""
 
     is_in_place: bool = False
     is_only_mode: bool = False
-    added_from: int = 0
-    is_torn: bool = False
 
 
 def survey(top: str) -> dict[str, Seen]:
@@ -94,9 +91,7 @@ class _Submitter:
         self._made: dict[tuple[int, bytes], tuple[object, object]] = {}
         self._sets: dict[str, Any] = {}
         exec(plan["sets"], self._sets)
-        self._theirs, self._ours = plan["root"], root
-        if self._theirs == "/":  # or every path would seem to be the workflow's
-            self._theirs, self._ours = plan["folder"], root + plan["folder"]
+        self._mark: int = plan["mark"]
 
     def instruct(self, job: Any) -> None:
         from snakemake.io import IOFile
@@ -133,7 +128,7 @@ class _Submitter:
         _fill(job.params, list(map(self._loaded, chain(job.params, repeat(None)), values)), places)
         for name, text in told["shell"].items():
             text = self._settled(getattr(shell, name), text)
-            if all(map(os.path.exists, re.findall(f"{_PATH_BEGINS}/{_IN_A_PATH}+", text or ""))):
+            if all(map(self._has, re.findall(f"{_PATH_BEGINS}/{_IN_A_PATH}+", text or ""))):
                 setattr(shell, name, text)
         if command := self._settled(job.rule.shellcmd, told["command"]):
             scope = scope | {"shell": partial(shell, command)}  # which looks at its caller's frame
@@ -148,11 +143,10 @@ class _Submitter:
 
         absent = {}
         for path in self._outside:
-            ours = self._settled(None, path)
-            is_used = path in self._settings or ours in f"{job.shellcmd} {list(job.params)}"
-            is_made = re.search(rf"""(?<!>)>\s*["']?{re.escape(ours)}""", job.shellcmd or "")
-            if is_used and not is_made and not os.path.exists(ours):
-                absent[ours] = (
+            is_used = path in self._settings or path in f"{job.shellcmd} {list(job.params)}"
+            is_made = re.search(rf"""(?<!>)>\s*["']?{re.escape(path)}""", job.shellcmd or "")
+            if is_used and not is_made and not os.path.exists(path):
+                absent[path] = (
                     f"The rule {job.rule.name} names {path}, which its job does not have. "
                     "Name it by a relative path, which may be a link."
                 )
@@ -167,6 +161,9 @@ class _Submitter:
             PythonScript.get_preamble = lambda script: f"{preamble(script)}exec({watch!r}, {{}})\n"
         else:
             raise WorkflowError(next(iter(absent.values())))
+
+    def _has(self, path: str) -> bool:
+        return os.path.exists(path) and os.stat(path).st_mtime_ns % 10**9 != self._mark
 
     def _loaded_once(self, own: Any, pickled: bytes) -> object:
         """So that names which share a value still do."""
@@ -192,13 +189,13 @@ class _Submitter:
         return theirs
 
     def _settled(self, own: Any, theirs: Any) -> Any:
-        """The submitter's value, but for absolute paths, which each machine knows best itself."""
+        """The submitter's value, but for paths outside the workflow, which each machine knows best itself."""
         if isinstance(theirs, str | PurePath):
-            whole = f"{_PATH_BEGINS}{re.escape(self._theirs)}(?:(?=/)|(?!{_IN_A_PATH}))"
-            moved = re.sub(whole, lambda _: self._ours, str(theirs))
-            if isinstance(own, str | PurePath):
-                return own if str(own) == str(theirs) else type(theirs)(self._with_own_paths(str(own), moved))
-            return type(theirs)(moved)
+            if not isinstance(own, str | PurePath):
+                return theirs
+            return (
+                own if str(own) == str(theirs) else type(theirs)(self._with_own_paths(str(own), str(theirs)))
+            )
         if type(theirs) in (list, tuple) or (isinstance(theirs, tuple) and hasattr(theirs, "_make")):
             pairs = chain(own if isinstance(own, list | tuple) else (), repeat(None))
             return getattr(theirs, "_make", type(theirs))(map(self._settled, pairs, theirs))
@@ -206,30 +203,16 @@ class _Submitter:
             for name, value in getattr(theirs, "__dict__", {}).items():
                 if isinstance(value, str | PurePath):
                     vars(theirs)[name] = self._settled(getattr(own, "__dict__", {}).get(name), value)
-        if isinstance(theirs, dict):
-            keys = self._keys(own, theirs)
-            values = list(theirs.values())
-            if keys != list(theirs):
-                theirs.clear()
-            for key, value in zip(keys, values, strict=True):
-                theirs[key] = self._settled(own.get(key) if isinstance(own, dict) else None, value)
-        if isinstance(theirs, set | frozenset):
-            items = self._keys(own, theirs)
-            if items != list(theirs):
-                theirs = self._sets["make"](set if isinstance(theirs, set) else frozenset, items)
-                self._sets["fill"](theirs, items)
+        if isinstance(theirs, dict) and isinstance(own, dict):
+            for key, value in list(theirs.items()):
+                theirs[key] = self._settled(own.get(key), value)
         return theirs
-
-    def _keys(self, own: Any, theirs: Any) -> list[object]:
-        known = own if isinstance(own, dict | set | frozenset) else ()
-        paths = {each for each in theirs if isinstance(each, str | PurePath) and self._theirs in str(each)}
-        return [self._settled(None, each) if each in paths and each not in known else each for each in theirs]
 
     def _with_own_paths(self, own: str, theirs: str) -> str:
         ours, parts = (re.split(f"({_PATH_BEGINS}/{_IN_A_PATH}+)", each) for each in (own, theirs))
         for at in range(1, len(parts), 2) if len(ours) == len(parts) else ():
             is_the_hosts = _is_a_place(ours[at]) and not Path(ours[at]).is_relative_to(self._root)
-            if is_the_hosts and not os.path.exists(parts[at]):
+            if is_the_hosts and not self._has(parts[at]):
                 parts[at] = ours[at]
         return "".join(parts)
 
@@ -280,64 +263,24 @@ def _fill(named: Any, items: list[Any], places: dict[str, tuple[int, int | None]
     named._take_names(places.items())
 
 
-def _make_placeholders(root: str, names: list[tuple[str, int, float]], unlisted: list[str]) -> None:
-    """None can be read, so a rule that uses a file which it was not sent fails."""
-    for name, size, changed_at in names:
-        os.makedirs(os.path.dirname(path := os.path.join(root, name)), exist_ok=True)
-        if not os.path.lexists(path):
-            with open(path, "wb") as file:
-                file.truncate(size)
-            os.utime(path, (changed_at, changed_at))
-            os.chmod(path, _UNREADABLE)
-    for name in unlisted:
-        os.chmod(os.path.join(root, name), 0o300)
+def _changes(root: str, before: dict[str, Seen], mark: int) -> dict[str, Change]:
+    """The host sees a placeholder opened, but one can also be linked or moved, and it holds only zeros."""
+    after, found = survey(root), {}
+    blanks = {(each.inode, each.size): path for path, each in before.items() if _is_blank(each, mark)}
+    for path in {path for path, _ in before.items() ^ after.items()}:
+        old, now = before.get(path, Seen()), after.get(path, Seen())
+        is_in_place = old.inode == now.inode != 0
+        # The host makes each setuid, and a new file may have a deleted one's number.
+        if (blank := blanks.get((now.inode, now.size))) and (_is_blank(now, mark) or now.mode & S_ISUID):
+            if blank != path:
+                sys.exit(f"The job used {blank}, which was not sent. Declare it as an input.")
+        else:
+            found[os.path.relpath(path, root)] = Change(is_in_place, is_in_place and old[:2] == now[:2])
+    return found
 
 
-def _require_none_taken(root: str, names: list[str], before: dict[str, Seen], after: dict[str, Seen]) -> None:
-    """A placeholder cannot be read, but it can be linked, moved or made readable, and it holds only zeros."""
-    made = ((name, before.get(os.path.join(root, name), Seen())) for name in names)
-    blank = {(each.inode, each.size): name for name, each in made if each.size and not each.mode & S_IRUSR}
-    for path, now in after.items():
-        if name := blank.get((now.inode, now.size)):
-            status = os.lstat(path)
-            is_blank = not (now.mode & S_IRUSR and status.st_blocks)
-            was_read = now.mode & S_IRUSR and status.st_atime_ns != status.st_mtime_ns
-            if is_blank and (path != os.path.join(root, name) or was_read):
-                sys.exit(f"The job used {name}, which was not sent. Declare it as an input.")
-
-
-def _change_of(path: str, old: Seen, now: Seen, blank: Seen | None, mode: int) -> Change:
-    """`blank` is the placeholder that it was. One that was written afresh gets that `mode`, as a new file."""
-    is_in_place = old.inode == now.inode != 0
-    change = Change(is_in_place, is_only_mode=is_in_place and old[:2] == now[:2])
-    if not blank or not S_ISREG(now.mode):
-        return change
-    if now[:2] == blank[:2]:
-        os.chmod(path, _UNREADABLE)  # again, after a `chmod -R`
-        return change
-    if not now.mode & S_IRUSR:
-        os.chmod(path, S_IMODE(now.mode) | mode)
-    if not 0 < blank.size <= now.size:
-        return change
-    with open(path, "rb") as file:
-        if _has_data(file.fileno(), 0, blank.size):
-            count = min(blank.size, _END_BYTES)
-            has_ends = all(_has_data(file.fileno(), at, at + count) for at in (0, blank.size - count))
-            has_holes = os.lseek(file.fileno(), 0, os.SEEK_HOLE) < blank.size
-            return change._replace(is_torn=has_holes and not has_ends)
-    if now.size == blank.size:  # it was only touched
-        os.chmod(path, _UNREADABLE)
-        return change
-    return change._replace(added_from=blank.size)
-
-
-def _has_data(descriptor: int, start: int, end: int) -> bool:
-    try:
-        start = os.lseek(descriptor, start, os.SEEK_DATA)
-    except OSError:  # the rest is a hole
-        return False
-    pieces = (os.pread(descriptor, min(_END_BYTES, end - at), at) for at in range(start, end, _END_BYTES))
-    return any(piece.strip(b"\0") for piece in pieces)
+def _is_blank(file: Seen, mark: int) -> bool:
+    return file.size > 0 and file.changed_at % 10**9 == mark
 
 
 def targets_as_words(specs: list[Any]) -> list[str]:
@@ -363,6 +306,7 @@ def main() -> None:
     """It stands in for `python`, so its arguments begin with `-m snakemake`."""
     from snakemake import cli
     from snakemake.executors.local import Executor
+    from snakemake.io import _IOFile
     from snakemake.workflow import Workflow
 
     root, arguments = os.path.dirname(program := os.path.abspath(sys.argv[0])), sys.argv[3:]
@@ -375,39 +319,32 @@ def main() -> None:
         return run(executor, job)
 
     _pass_targets_as_words()
+    _IOFile.is_storage = False  # the submitter retrieves and stores those
     Executor.run_single_job = run_as_told
     Executor.get_python_executable = lambda _: f"{sys.executable} -P {program}"
-    for folder in (folders := [os.path.join(root, name) for name in plan["folders"]]):
+    for folder in (folders := plan["folders"]):
         os.makedirs(folder, exist_ok=True)
     os.chdir(folders[0])
-    Workflow.workdir = lambda *_: os.chdir(folders[-1])  # the Snakefile may name it by the submitter's path
+    Workflow.workdir = lambda *_: os.chdir(folders[-1])  # the job's Snakefile may come to another
     exec(plan["sent_files"], scope := dict[str, Any]())
-    files, include = scope["SentFiles"](root), Workflow.include
+    if is_first := not (changes := Path(root, CHANGES)).exists():  # or it is for one rule of a group
+        changes.write_text("{}")
+    before = survey(root)
+    blanks = (path for path, each in before.items() if _is_blank(each, plan["mark"]))
+    files, include = scope["SentFiles"](root, blanks), Workflow.include
 
     def include_again(*given: Any, **options: Any) -> Any:
-        with files.kept(plan["root"]):
+        with files.kept(root):
             return include(*given, **options)
 
     Workflow.include = include_again
     sys.argv[1:] = arguments
-    if (changes := Path(root, CHANGES)).exists():  # Snakemake has started this copy, for one rule of a group
+    if not is_first:
         cli.main()
-    changes.write_text("{}")
-    _make_placeholders(root, plan["names"], plan["unlisted"])
-    before = survey(root)
     try:
         cli.main()
     finally:
-        after = survey(root)
-        _require_none_taken(root, [name for name, *_ in plan["names"]], before, after)
-        blanks = {each.inode: each for each in before.values() if S_IMODE(each.mode) == _UNREADABLE}
-        found, mode = {}, 0o666 & ~plan["umask"]
-        for path in {path for path, _ in before.items() ^ after.items()}:
-            old, now = before.get(path, Seen()), after.get(path, Seen())
-            # A readable file under another name may only have a deleted one's number.
-            blank = blanks.get(now.inode) if old.inode == now.inode or not now.mode & S_IRUSR else None
-            found[os.path.relpath(path, root)] = _change_of(path, old, now, blank, mode)
-        changes.write_text(json.dumps(found))
+        changes.write_text(json.dumps(_changes(root, before, plan["mark"])))
         if (complaint := Path(root, COMPLAINT)).exists():
             sys.exit(complaint.read_text())
 

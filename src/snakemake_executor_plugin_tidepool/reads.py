@@ -4,6 +4,7 @@ Every job evaluates the Snakefile again, so it needs them too, and nothing decla
 """
 
 import os
+import re
 import sys
 from contextlib import suppress
 from importlib.util import source_from_cache
@@ -12,7 +13,9 @@ from typing import Any
 
 from snakemake_executor_plugin_tidepool.looks import on_looks
 
+WORD = re.compile(r"""[^\s'"`;|&<>()=,]+""")
 _LISTINGS = ("os.scandir", "os.listdir")
+_COMMANDS = {"subprocess.Popen": 1, "os.system": 0}  # with the place of each among the event's arguments
 
 
 class SnakefileReads:
@@ -20,6 +23,7 @@ class SnakefileReads:
         self.files: set[str] = set()
         self.folders: set[str] = set()
         self.names: set[str] = set()
+        self.words: set[str] = set()  # of the commands that it runs, which may be files
         self._project = ""
 
     def start(self) -> None:
@@ -36,8 +40,13 @@ class SnakefileReads:
     def _on_event(self, event: str, arguments: tuple[Any, ...]) -> None:
         if event in _LISTINGS:
             self._note(arguments[0] or ".", self.folders)
-        elif event == "open" and not arguments[2] & os.O_ACCMODE:
+        elif event == "sqlite3.connect" or (event == "open" and not arguments[2] & os.O_TRUNC):
             self._note(arguments[0], self.files)
+        elif event in _COMMANDS and _is_for_a_snakefile():
+            command = arguments[_COMMANDS[event]]
+            for part in map(os.fsdecode, command if isinstance(command, list | tuple) else [command]):
+                for word in filter(None, (part, *WORD.findall(part))):
+                    self._note(word, self.words)
 
     def _note(self, file: Any, noted: set[str]) -> None:
         if isinstance(file, int) or not _is_for_a_snakefile():

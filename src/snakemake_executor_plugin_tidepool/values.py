@@ -107,7 +107,7 @@ def _variables_of(job: Any) -> Iterator[tuple[dict[str, Any], str]]:
         } - seen
         seen |= new
         reached = [scopes[key][name] for key, name in new]
-    return ((scopes[key], name) for key, name in seen)
+    return ((scopes[key], name) for key, name in sorted(seen, key=lambda each: each[1]))
 
 
 def _functions_in(value: object) -> Iterator[FunctionType]:

@@ -7,7 +7,7 @@ import os
 import shutil
 import sys
 import tempfile
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
@@ -21,9 +21,10 @@ _PLACES = {"open": [(0, 0)], "os.remove": [(0, 1)], "os.rename": [(0, 2), (1, 3)
 class SentFiles:
     """Those below `root`, which stands for the folder `home`."""
 
-    def __init__(self, root: str) -> None:
+    def __init__(self, root: str, placeholders: Iterable[str] = ()) -> None:
         self._root, self._depth = root, 0
         self._sent = {os.path.join(folder, name) for folder, _, names in os.walk(root) for name in names}
+        self._sent.difference_update(placeholders)
         self._copies: dict[str, str] = {}
         sys.addaudithook(self._on_event)
 
