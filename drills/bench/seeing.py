@@ -30,7 +30,7 @@ from tidepool.client import Client, JobSpec
 from tidepool.local.plan import regular_fleet
 from tidepool.local.pool import LocalPool
 
-CROWD_SECONDS = 10.0
+CROWD_SECONDS = 16.0
 PROGRAM = """
 import os, sys, time
 kept = os.urandom(1 << 20) * int(sys.argv[1])
@@ -85,11 +85,12 @@ def _crowd(pool: LocalPool, client: Client, job: str, watchers: int) -> None:
         thread.start()
     time.sleep(CROWD_SECONDS / 2)  # for their handshakes
     before, began = list(map(cpu_seconds, pids)), time.monotonic()
-    for thread in threads:
-        thread.join()
+    time.sleep(max(until - began, 1))
     seconds = time.monotonic() - began
     leader, agent = ((cpu_seconds(pid) - cpu) / seconds for pid, cpu in zip(pids, before, strict=True))
-    require(len({each.split()[-1][:9] for each in map(bytes, seen)}) <= 2, "every watcher kept up")
+    for thread in threads:
+        thread.join()
+    require(all(float(each.split()[-1]) > time.time() - 10 for each in seen), "every watcher kept up")
     require(all(a < b for each in seen for a, b in pairwise(map(float, each.split()))), "no line came twice")
     show(f"{watchers} watchers of one file", f"leader {leader:.0%} of a core, agent {agent:.0%}")
 
@@ -104,8 +105,8 @@ def main(files: int, watchers: int) -> None:
             _time(f"{megabytes} MB: tail", partial(run, "tail", job, "metrics.csv", "-n", "2"), 2)
             _time(f"{megabytes} MB: tail -a", partial(run, "tail", job, "large", "-a"), megabytes * 500)
             _time(f"{megabytes} MB: ls of {count:,}", partial(run, "ls", job, "many"), count)
-            _time(f"{megabytes} MB: ps", partial(run, "ps", job), 2, gap=2.1)
-            _time(f"{megabytes} MB: status", partial(run, "status", job), None, gap=2.1)
+            _time(f"{megabytes} MB: ps", partial(run, "ps", job), 2, gap=7.1)
+            _time(f"{megabytes} MB: status", partial(run, "status", job), None, gap=7.1)
             if megabytes == 2:
                 _crowd(pool, client, job, watchers)
             client.cancel(job)

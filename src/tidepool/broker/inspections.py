@@ -1,6 +1,7 @@
 """The leader's questions to runners. All who ask the same thing share one question and its answer."""
 
 import asyncio
+import heapq
 import secrets
 import time
 from collections import Counter
@@ -9,6 +10,7 @@ from dataclasses import dataclass
 from typing import TypeAlias
 
 import msgspec
+from msgspec.structs import replace
 
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.host_messages import Inspect, Inspected
@@ -17,13 +19,14 @@ from tidepool.model.job import JobRecord
 from tidepool.model.live import MAX_ANSWER_BYTES, Answer, Question
 
 WAIT_SECONDS = 1.0  # well within a client's patience with a silent broker
-# With the time over which a host averages, these two keep a job's use under 10 s old.
 OPEN_SECONDS = 3.0  # a late answer still serves the next to ask
-USE_KEPT_SECONDS = 2.0
+USE_KEPT_SECONDS = 2.0  # with the 7 over which a host may average, that stays under 10
 FILES_KEPT_SECONDS = 0.25
 # Answers share the controllers' links with saves and restores, so each user gets only so much of those.
 BYTES_A_SECOND = 8 << 20
 LEAST_CHARGE = 16 << 10
+FOLLOWERS_A_SECOND = 100  # take about a twentieth of the leader's core
+FOLLOWING_SECONDS = (0.5, 5.0)
 
 _Key: TypeAlias = tuple[JobId, int, Question]
 _decode = msgspec.msgpack.Decoder(Answer).decode
@@ -42,6 +45,7 @@ class Inspections:
     def __init__(self) -> None:
         self._by_key: dict[_Key, _Asked] = {}
         self._by_id: dict[str, _Asked] = {}
+        self._followers: list[float] = []  # a heap, of when each is expected back
         self._second, self._charged = 0, Counter[UserName]()
 
     async def ask(
@@ -53,7 +57,12 @@ class Inspections:
         seconds = WAIT_SECONDS if is_patient else asked.at + WAIT_SECONDS - time.monotonic()
         if seconds > 0 and not asked.answer.done():
             await asyncio.wait([asked.answer], timeout=seconds)
-        return asked.answer.result() if asked.answer.done() else None
+        if not asked.answer.done():
+            return None
+        part = (answer := asked.answer.result()).file
+        if part and part.offset + len(part.data) >= part.size:
+            return Answer(file=replace(part, ask_again_in=self._pause_for_follower()))
+        return answer
 
     def hear(self, inspected: Inspected) -> None:
         asked = self._by_id.get(inspected.id)
@@ -68,6 +77,14 @@ class Inspections:
         asked.expiry.cancel()
         kept = USE_KEPT_SECONDS if answer.processes else FILES_KEPT_SECONDS
         asyncio.get_running_loop().call_later(kept, self._forget, inspected.id)
+
+    def _pause_for_follower(self) -> float:
+        now, (least, most) = time.monotonic(), FOLLOWING_SECONDS
+        while self._followers and self._followers[0] < now:
+            heapq.heappop(self._followers)
+        seconds = min(max(len(self._followers) / FOLLOWERS_A_SECOND, least), most)
+        heapq.heappush(self._followers, now + seconds)
+        return seconds
 
     def _send(self, key: _Key, user: UserName, send: Callable[[Inspect], None]) -> _Asked:
         (job, epoch, question), now, name = key, time.monotonic(), secrets.token_hex(8)

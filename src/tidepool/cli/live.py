@@ -36,7 +36,7 @@ def ps(job: str, as_json: bool, user: str | None) -> None:
         print_json(seen.processes)
         return
     click.echo(table(("PID", "STATE", "CORES", "MEMORY", "CPU", "THREADS", "COMMAND"), _rows(seen.processes)))
-    note(f"In all: {in_use(seen.cores_in_use, seen.memory_in_use, len(seen.processes))}.")
+    note(f"In all: {in_use(seen.cores_in_use, seen.memory_in_use, seen.count)}.")
 
 
 @click.command()

@@ -95,8 +95,7 @@ class Follower:
     def __iter__(self) -> Iterator[bytes]:
         while part := self._next_part():
             yield from self._take(part)
-            if part.offset + len(part.data) >= part.size:
-                time.sleep(POLL_SECONDS)
+            time.sleep(part.ask_again_in)
         yield from self._rest()
 
     def _next_part(self) -> FilePart | None:

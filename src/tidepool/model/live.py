@@ -69,8 +69,9 @@ class Processes(Struct, frozen=True):
     epoch: int
     cores_in_use: Amount  # over the last few seconds
     memory_in_use: Count  # counted as its limit is
-    processes: tuple[Process, ...]
+    count: Count
     used: ResourceUse
+    processes: tuple[Process, ...] = ()
 
 
 class FolderEntry(Struct, frozen=True):
@@ -97,6 +98,7 @@ class FilePart(Struct, frozen=True):
     data: bytes  # ask again for more
     size: Count  # of the whole file
     is_cut: bool = False  # the lines that were asked for begin too far back
+    ask_again_in: Amount = 0.0  # at the file's end. It grows with the number who follow files in the pool.
 
 
 class Question(Struct, frozen=True, omit_defaults=True):
@@ -104,6 +106,7 @@ class Question(Struct, frozen=True, omit_defaults=True):
 
     folder: FolderQuery | None = None
     file: FileQuery | None = None
+    totals_only: bool = False
 
 
 class Answer(Struct, frozen=True, omit_defaults=True):

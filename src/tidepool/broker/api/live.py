@@ -74,7 +74,7 @@ class Runner:
 async def with_use(call: Call, runner: Runner, view: JobView) -> JobView:
     """The rest of a status never depends on the host."""
     try:
-        seen = runner.given((await runner.ask(call, Question(), is_patient=False)).processes)
+        seen = runner.given((await runner.ask(call, Question(totals_only=True), is_patient=False)).processes)
     except TidepoolError as error:
         return replace(view, use_unknown=error.message)
     used = seen.used.joined(runner.record.use)
@@ -82,7 +82,7 @@ async def with_use(call: Call, runner: Runner, view: JobView) -> JobView:
         view,
         cores_in_use=seen.cores_in_use,
         memory_in_use=seen.memory_in_use,
-        processes=len(seen.processes),
+        processes=seen.count,
         peak_memory=used.peak_memory or None,
         peak_disk=used.peak_disk or None,
         cpu_seconds=used.cpu_seconds or None,

@@ -4,10 +4,11 @@ The job is hostile, and changes them meanwhile. So the kernel never follows a li
 until a handle to it has shown it to be a plain file or a folder.
 """
 
+import bisect
 import errno
-import heapq
 import os
 import stat
+import time
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager, suppress
 from itertools import islice
@@ -31,6 +32,7 @@ from tidepool.model.unsent import is_placeholder
 
 MOST_STEPS = 256  # along a path and its links. Each takes a descriptor.
 ENTRY_BYTES = 64  # in an answer, besides its name and its target
+NAMES_KEPT_SECONDS = 5.0
 _READ = os.O_RDONLY | os.O_NONBLOCK | os.O_NOATIME  # a checkpoint keeps the times of access
 _KINDS: dict[int, FileKind] = {
     stat.S_IFREG: "file",
@@ -41,18 +43,39 @@ _KINDS: dict[int, FileKind] = {
 }
 
 
+class Names:
+    """Those of the folder that was last listed, kept for its further pages."""
+
+    def __init__(self) -> None:
+        self._kept: tuple[int, float, list[bytes]] | None = None
+
+    def of(self, folder: int, *, is_first_page: bool) -> list[bytes]:
+        inode, now, kept = os.fstat(folder).st_ino, time.monotonic(), self._kept
+        if is_first_page or not kept or kept[0] != inode or now > kept[1] + NAMES_KEPT_SECONDS:
+            with os.scandir(folder) as listing:
+                names = sorted(os.fsencode(entry.name) for entry in islice(listing, MAX_FILES + 1))
+            kept = self._kept = inode, now, names
+        return kept[2]
+
+    def forget_if_old(self) -> None:
+        if (kept := self._kept) and time.monotonic() > kept[1] + NAMES_KEPT_SECONDS:
+            self._kept = None
+
+
 class JobFiles:
     def __init__(self, roots: dict[str, Path], work: str) -> None:
         """`roots` are the host's folders, by where the job sees them. A relative path starts from `work`."""
         self._work = os.fsencode(work)
         self._roots = {os.fsencode(at): path for at, path in roots.items()}
 
-    def list(self, epoch: int, query: FolderQuery) -> Folder:
+    def list(self, epoch: int, query: FolderQuery, known: Names) -> Folder:
         with self._reached(query.path) as handle:
             if not stat.S_ISDIR((status := os.fstat(handle)).st_mode):
                 return Folder(epoch, (_entry(unescaped(query.path), status),))
             with _opened(handle) as folder:
-                return _page(epoch, folder, unescaped(query.after or ""))
+                names = known.of(folder, is_first_page=query.after is None)
+                first = bisect.bisect_right(names, unescaped(query.after or ""))
+                return _page(epoch, folder, names[first : first + MAX_ANSWER_BYTES // ENTRY_BYTES + 1])
 
     def read(self, epoch: int, query: FileQuery) -> FilePart:
         with self._reached(query.path) as handle:
@@ -128,10 +151,7 @@ def _opened(handle: int) -> Iterator[int]:
         os.close(descriptor)
 
 
-def _page(epoch: int, folder: int, after: bytes) -> Folder:
-    with os.scandir(folder) as listing:
-        every = (os.fsencode(entry.name) for entry in islice(listing, MAX_FILES + 1))
-        names = heapq.nsmallest(MAX_ANSWER_BYTES // ENTRY_BYTES + 1, filter(after.__lt__, every))
+def _page(epoch: int, folder: int, names: list[bytes]) -> Folder:
     entries, room = [], MAX_ANSWER_BYTES
     for name in names:
         with suppress(FileNotFoundError):

@@ -9,7 +9,7 @@ from weakref import WeakKeyDictionary
 import msgspec
 
 from tidepool.drivers.snapshot.layout import FOLDERS
-from tidepool.host.inspection.files import JobFiles
+from tidepool.host.inspection.files import NAMES_KEPT_SECONDS, JobFiles, Names
 from tidepool.host.inspection.processes import Meter
 from tidepool.host.instance.workplace import Workplace
 from tidepool.host.mishaps import Mishaps
@@ -32,6 +32,7 @@ class _Line:
     turn: asyncio.Lock = field(default_factory=asyncio.Lock)
     waiting: int = 0
     meter: Meter = field(default_factory=Meter)
+    names: Names = field(default_factory=Names)
 
 
 class Inspector:
@@ -64,14 +65,18 @@ class Inspector:
         try:
             async with line.turn:
                 if not (order.question.file or order.question.folder):
-                    await asyncio.sleep(await in_thread(line.meter.begin, place.use))
+                    await asyncio.sleep(
+                        await in_thread(line.meter.begin, place.use, order.question.totals_only)
+                    )
                 async with self._turn:
                     began = time.monotonic()
                     try:
-                        answer = await in_thread(_answer, order, place, line.meter)
+                        answer = await in_thread(_answer, order, place, line)
                     finally:
                         self._place(order)  # or a directory that is being removed would look empty
                 self._reply(order, answer)
+                if answer.folder:
+                    asyncio.get_running_loop().call_later(2 * NAMES_KEPT_SECONDS, line.names.forget_if_old)
                 await asyncio.sleep(time.monotonic() - began)  # so a job's watchers get half a core at most
         finally:
             line.waiting -= 1
@@ -86,12 +91,14 @@ class Inspector:
         self._send(Inspected(order.job, order.id, msgspec.msgpack.encode(answer)))
 
 
-def _answer(order: Inspect, place: Workplace, meter: Meter) -> Answer:
+def _answer(order: Inspect, place: Workplace, line: _Line) -> Answer:
     if order.question.folder:
-        return Answer(folder=_files(place).list(order.epoch, order.question.folder))
+        return Answer(folder=_files(place).list(order.epoch, order.question.folder, line.names))
     if order.question.file:
         return Answer(file=_files(place).read(order.epoch, order.question.file))
-    return Answer(processes=meter.measure(place.launch(order.epoch), place.used()))
+    return Answer(
+        processes=line.meter.measure(place.launch(order.epoch), place.used(), order.question.totals_only)
+    )
 
 
 def _files(place: Workplace) -> JobFiles:

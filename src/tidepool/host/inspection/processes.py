@@ -13,7 +13,7 @@ from tidepool.drivers.sandbox.guards import usage
 from tidepool.model.job import ResourceUse
 from tidepool.model.live import MAX_ANSWER_BYTES, Process, Processes, escaped
 
-SHORTEST_SECONDS, LONGEST_SECONDS = 0.25, 4.0  # over which CPU time is averaged
+SHORTEST_SECONDS, LONGEST_SECONDS = 0.2, 7.0  # over which CPU time is averaged
 MAX_COMMAND_BYTES = 4096
 _TICKS = os.sysconf("SC_CLK_TCK")
 _STATES = {"R": "running", "S": "sleeping", "I": "sleeping", "D": "disk wait", "Z": "ended", "X": "ended"}
@@ -51,44 +51,56 @@ class Meter:
     def __init__(self) -> None:
         self._earlier = _Sample(0.0, {})
 
-    def begin(self, use: Use) -> float:
-        """Gives the seconds to wait before `measure`, which are none if it has lately been asked."""
+    def begin(self, use: Use, totals_only: bool) -> float:
+        """Gives the seconds to wait before `measure`, which are none if there is a recent sample."""
+        if totals_only and _is_recent(use):
+            return 0.0
         if _now() - self._earlier.at > LONGEST_SECONDS:
             self._earlier = _Sample.of(use.pids())
         return max(self._earlier.at + SHORTEST_SECONDS - _now(), 0.0)
 
-    def measure(self, launch: Launch, used: ResourceUse) -> Processes:
-        pids, own = launch.use.pids(), launch.use.own_pids()
+    def measure(self, launch: Launch, used: ResourceUse, totals_only: bool) -> Processes:
+        """`used` is from the last check of its limits, which may be some seconds old."""
+        checked, pids, own = replace(launch.use), launch.use.pids(), launch.use.own_pids()
         earlier, sample = self._earlier, _Sample.of(pids)
-        self._earlier, seconds = sample, sample.at - earlier.at
-        fresh = replace(launch, use=Use(directory=launch.use.directory))
+        since_check = max(checked.ended_cpu_seconds + sample.total - checked.cpu_seconds, 0.0)
+        processes = () if totals_only else _processes(own, earlier, sample)
+        if totals_only and (_is_recent(checked) or sample.at - earlier.at > 2 * LONGEST_SECONDS):
+            cores = _rate(since_check, time.monotonic() - checked.cpu_noted_at)
+        else:
+            self._earlier, cores = sample, _rate(sample.total - earlier.total, sample.at - earlier.at)
+        fresh = replace(launch, use=Use(directory=checked.directory))
         usage.check_memory(pids, fresh)
-        statuses = {pid: process_tree.read_fields(f"/proc/{pid}/status") for pid in own}
-        inner = {pid: int(each["NSpid"].split()[-1]) for pid, each in statuses.items() if "NSpid" in each}
-        command_bytes = min(MAX_ANSWER_BYTES // 4 // max(len(own), 1), MAX_COMMAND_BYTES)
-        processes = tuple(
-            Process(
-                inner[pid],
-                inner.get(int(statuses[pid]["PPid"]), 1),
-                _STATES.get(times.state, "stopped"),
-                int(statuses[pid]["Threads"]),
-                _rate(times.own - earlier.own(pid, times.started_at), seconds),
-                times.own,
-                int(statuses[pid].get("VmRSS", "0").split()[0]) << 10,
-                _command(pid, statuses[pid]["Name"], command_bytes),
-            )
-            for pid in inner
-            if (times := sample.times.get(pid))
-        )
-        # `used` is from the last check of its limits, which may be some seconds old.
-        since = max(launch.use.ended_cpu_seconds + sample.total - launch.use.cpu_seconds, 0.0)
         used = structs.replace(
             used,
             peak_memory=max(used.peak_memory, fresh.use.memory),
-            cpu_seconds=round(used.cpu_seconds + since, 2),
+            cpu_seconds=round(used.cpu_seconds + since_check, 2),
         )
-        cores = max(_rate(sample.total - earlier.total, seconds), sum(x.cores_in_use for x in processes))
-        return Processes(launch.epoch, round(cores, 2), fresh.use.memory, processes, used)
+        return Processes(launch.epoch, cores, fresh.use.memory, len(own), used, processes)
+
+
+def _is_recent(use: Use) -> bool:
+    return SHORTEST_SECONDS <= time.monotonic() - use.cpu_noted_at <= LONGEST_SECONDS
+
+
+def _processes(pids: list[int], earlier: _Sample, sample: _Sample) -> tuple[Process, ...]:
+    statuses = {pid: process_tree.read_fields(f"/proc/{pid}/status") for pid in pids}
+    inner = {pid: int(each["NSpid"].split()[-1]) for pid, each in statuses.items() if "NSpid" in each}
+    command_bytes = min(MAX_ANSWER_BYTES // 4 // max(len(pids), 1), MAX_COMMAND_BYTES)
+    return tuple(
+        Process(
+            inner[pid],
+            inner.get(int(statuses[pid]["PPid"]), 1),
+            _STATES.get(times.state, "stopped"),
+            int(statuses[pid]["Threads"]),
+            _rate(times.own - earlier.own(pid, times.started_at), sample.at - earlier.at),
+            times.own,
+            int(statuses[pid].get("VmRSS", "0").split()[0]) << 10,
+            _command(pid, statuses[pid]["Name"], command_bytes),
+        )
+        for pid in inner
+        if (times := sample.times.get(pid))
+    )
 
 
 def _rate(cpu_seconds: float, seconds: float) -> float:

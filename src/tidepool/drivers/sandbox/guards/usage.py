@@ -5,6 +5,7 @@ import re
 import shutil
 import stat
 import subprocess
+import time
 from collections.abc import Iterable, Iterator
 from contextlib import ExitStack, suppress
 from dataclasses import replace
@@ -72,6 +73,7 @@ def note_cpu(pids: list[int], use: Use) -> None:
     """Parents come first, so that a child which is collected meanwhile does not count twice."""
     ended = use.ended_cpu_seconds
     use.cpu_seconds = max(ended + sum(map(process_tree.cpu_seconds, pids)), use.cpu_seconds)
+    use.cpu_noted_at = time.monotonic()
 
 
 def memory_taken(bwrap: str, launch: Launch, pids: list[int]) -> int:
