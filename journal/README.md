@@ -36,6 +36,7 @@ These are records of their time. [The manual](../README.md#the-manual) describes
 | | [output-in-transit](output-in-transit.md) | Pipes, filters and workers at a safe point; offers from any process |
 | | [restart-files](restart-files.md) | Holding a program at its own restart file; saving in a forked child |
 | | [deleting-the-guesses](deleting-the-guesses.md) | Why those two designs went, what stays, and how a checkpoint of 0.4.0 keeps its logs |
+| | [deleting-safe-points](deleting-safe-points.md) | Why `"files"` became a name for snapshots, what `"exit"` is, and what users lose |
 | | [real-programs](real-programs.md) | Whether GROMACS, LAMMPS, R, Java and MPI resume to the same bytes |
 | | [check](check.md) | Whether a job resumes, before it is submitted |
 | Snapshots | [snapshot-engine](snapshot-engine.md), [snapshot-guards](snapshot-guards.md) | CRIU inside the sandbox, and each edit's reason; what is kept, declined or refused |

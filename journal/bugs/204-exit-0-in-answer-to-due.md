@@ -1,6 +1,6 @@
 # 204: exit 0 in answer to a request to save is believed
 
-State: open in part. The last section is the latest.
+State: ended in 0.6.0, when [jobs' safe points were deleted](../deleting-safe-points.md). Before that: open in part. The last section is the latest.
 
 **Found by** [the journal](../checkpoint-signal.md) and independent testing of the runtime. A program that saved, offered, looked at
 `TIDEPOOL_DUE` once more and exited with 0 succeeded half done. So did one that took half an hour to leave, after a look or a signal. A job

@@ -1,6 +1,6 @@
 # 217: a worker was saved in mid-step
 
-State: open in part. The last section is the latest.
+State: ended in 0.6.0, when [jobs' safe points were deleted](../deleting-safe-points.md). Before that: open in part. The last section is the latest.
 
 **Found by** independent testing of the runtime. Lines appeared twice after a restore.
 

@@ -1,6 +1,6 @@
 # 220: buffered output is lost under restart files
 
-State: open for jobs of files. Fixed for others by snapshots, when [the guesses were deleted](../deleting-the-guesses.md). Its case is in `tests/snapshot/test_ordinary_scripts.py`. What comes before "Jobs of files today" is from before that.
+State: ended in 0.6.0, when [jobs' safe points were deleted](../deleting-safe-points.md). Before that: open for jobs of files. Fixed for others by snapshots, when [the guesses were deleted](../deleting-the-guesses.md). Its case is in `tests/snapshot/test_ordinary_scripts.py`. What comes before "Jobs of files today" is from before that.
 
 **Found by** the journal, and independent testing with programs from the field. With `python3 -I` or `-E`, a static program or a job's own
 `LD_PRELOAD`, a restore lost the lines that were in the program's buffer, and the job succeeded.

@@ -1,6 +1,6 @@
 # 2555: a log that 0.4.0 saved is read before it is refilled
 
-State: open in part. It touches only a job that goes on from a checkpoint of 0.4.0.
+State: fixed in 0.6.0, as the last section says. It touches only a job that goes on from a checkpoint of 0.4.0.
 
 **Found by** independent testing, on a real pool that was upgraded under nine scripts. Eight were right. The other ran `first >one.log; n=$(wc -l <one.log); second`, and had been saved during `second`.
 It succeeded with `n` as 0, not 5. After restores by 0.4.0 itself, it did the same.
@@ -25,3 +25,11 @@ and that release gave the same answer. No line is destroyed. Snapshots cannot he
 **Test.** `tests/snapshot/test_checkpoints_of_0_4.py` has an expected failure for `stat`.
 
 **Failed attempt.** A thread refilled the log as soon as inotify told of its closing. On a busy machine, `true >log; [ -s log ]` still found it empty in 259 runs of 300, and `stat` in 36. No way to hold a `stat` is open to an ordinary user's agent.
+
+## The fix
+
+Every refill races with the script, so nothing is refilled any more, and the imitation of `tee` is gone too. The listed logs are copied once, before the command starts. At the end each must still begin with its copy.
+Otherwise the job fails, with its results, and the lines are in `.tidepool-earlier-lines`. A log of a kind that 0.4.0 itself let each start replace fails nothing.
+So a script that has looked at an emptied log cannot succeed, whether it then removes the log, adds to it or leaves it. The copies have the format of 0.5, so a snapshot that holds some still ends rightly.
+
+The price is that `prog | tee log` and a finished stage's `>log` now fail aloud, where 0.5 mended them. Refusing all such checkpoints was tried first, and dropped: stored data must open.

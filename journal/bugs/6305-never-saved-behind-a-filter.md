@@ -1,6 +1,6 @@
 # 6305: a job of files is never saved behind most filters
 
-State: fixed for `grep` and `tr`, and open for the rest.
+State: ended in 0.6.0, when [jobs' safe points were deleted](../deleting-safe-points.md). Before that: fixed for `grep` and `tr`, and open for the rest.
 
 **Found by** weighing the cost of the fix of [204](204-exit-0-in-answer-to-due.md), which declines an offer that could lose output.
 

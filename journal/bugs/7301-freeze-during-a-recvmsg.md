@@ -1,6 +1,6 @@
 # 7301: a checkpoint of files in the middle of a `recvmsg` sends the job back
 
-State: open.
+State: ended in 0.6.0, when [jobs' safe points were deleted](../deleting-safe-points.md). Before that: open.
 
 **Found by** [a test that failed by chance](../tests-that-failed-by-chance.md).
 

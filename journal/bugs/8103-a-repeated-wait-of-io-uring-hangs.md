@@ -1,6 +1,6 @@
 # 8103: a checkpoint of files made a wait of `io_uring` hang
 
-State: partly fixed.
+State: ended in 0.6.0, when [jobs' safe points were deleted](../deleting-safe-points.md). Before that: partly fixed.
 
 **Found by** independent testing of the fix of [203](203-checkpoint-interrupts-calls.md), as a lead. No release had it.
 

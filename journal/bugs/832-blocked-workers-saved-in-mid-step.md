@@ -1,6 +1,6 @@
 # 832: a worker that was blocked in mid-step passed for idle
 
-State: open for jobs of files. Fixed for others by snapshots, when [the guesses were deleted](../deleting-the-guesses.md). Its case is in `tests/snapshot/test_ordinary_scripts.py`. What comes before "Jobs of files today" is from before that.
+State: ended in 0.6.0, when [jobs' safe points were deleted](../deleting-safe-points.md). Before that: open for jobs of files. Fixed for others by snapshots, when [the guesses were deleted](../deleting-the-guesses.md). Its case is in `tests/snapshot/test_ordinary_scripts.py`. What comes before "Jobs of files today" is from before that.
 
 **Found by** independent testing of the fix of [217](217-worker-saved-in-mid-step.md). Six more ways came from there and from independent testing of clients and ordinary jobs. Each doubled a line or half a step at every restore.
 

@@ -1,6 +1,6 @@
 # 8602: a job of files that had finished goes back to its last save
 
-State: open. It is the cost of [204](204-exit-0-in-answer-to-due.md)'s fix.
+State: ended in 0.6.0, when [jobs' safe points were deleted](../deleting-safe-points.md). Before that: open. It is the cost of [204](204-exit-0-in-answer-to-due.md)'s fix.
 
 **Found by** `promises-savers`, seed 867515. Every answer was right, but three healthy jobs were started again, against the promise of progress.
 

@@ -1,6 +1,6 @@
 # 8603: a filter went unseen while a shell redirected its offer
 
-State: partly fixed.
+State: ended in 0.6.0, when [jobs' safe points were deleted](../deleting-safe-points.md). Before that: partly fixed.
 
 **Found by** a test of `check` that failed once on busy cores. A job of files behind `sed` was saved, and lost the lines that `sed` held. 24 repeats did not show it.
 

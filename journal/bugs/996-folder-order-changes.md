@@ -1,6 +1,6 @@
 # 996: a restore changes the order of a folder's listing, and `check` passed a job that counted on it
 
-State: fixed by snapshots, and open for jobs of files.
+State: ended in 0.6.0, when [jobs' safe points were deleted](../deleting-safe-points.md). Before that: fixed by snapshots, and open for jobs of files.
 
 **Found by** independent testing of clients. A job walked `glob.glob("case*.txt")` and saved its index. Restored from memory to disk, it succeeded with 46 of 60 cases, 14 of them twice.
 

@@ -129,3 +129,11 @@ def test_a_save_in_flight_as_the_agent_stops_is_the_last_only_if_it_is_seconds_o
         host.wait(age)  # a third would be no faster
         host.news(saved=saved(SECOND))
     assert host.instance.ending.outcome.cause is Cause.LOST
+
+
+def test_an_exit_with_85_brings_a_snapshot_forward_unless_the_last_is_recent():
+    host = Script().run()
+    assert host.step(events.Restarted) == "SetDue"
+    host.save(FIRST)
+    assert host.step(events.Restarted) == ""
+    assert host.wait(5) + host.step(events.Restarted) == "SetDue"

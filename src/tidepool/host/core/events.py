@@ -57,6 +57,10 @@ class WentOn(InstanceEvent, frozen=True):
     """After `Stood`."""
 
 
+class Restarted(InstanceEvent, frozen=True):
+    """Under snapshots, its command has exited with 85 and is starting again."""
+
+
 class Awaits(InstanceEvent, frozen=True):
     """Its command has ended, and these processes have not."""
 
@@ -223,6 +227,7 @@ Progress: TypeAlias = (
     | OutputPiledUp
     | Stood
     | WentOn
+    | Restarted
     | Awaits
     | RewritesMuch
     | PassedLimit
