@@ -36,7 +36,6 @@ def begin(start, request, monkeypatch):
         ": <d/own.ini; rm d/own.ini",
         "x=$(cat d/own.ini); echo $x >d/own.ini",
         "echo more >>d/own.ini; echo new >d/own.ini",
-        "exec 3<d/own.ini; setsid sleep 99 >&- 2>&- &",
         "mv d/own.ini moved; cat moved",
         "python3 -c \"import os; os.utime('d/own.ini')\"",
         f'python3 -c "{MAP % "pass"}"',

@@ -1,7 +1,5 @@
 """Files that a job's submitter did not send. The job sees a placeholder for each, and may not use it."""
 
-import os
-import stat
 from typing import NamedTuple
 
 LIST = ".tidepool-unsent"  # among the inputs: `Unsent`s, in MessagePack
@@ -14,8 +12,3 @@ class Unsent(NamedTuple):
     mode: int  # with its type, which is a file's or a folder's
     size: int
     modified: int  # in seconds
-
-
-def is_placeholder(status: os.stat_result) -> bool:
-    """An empty one is all that the submitter has, and so may be used."""
-    return stat.S_ISREG(status.st_mode) and status.st_size > 0 and status.st_mtime_ns % 10**9 == MARK

@@ -15,7 +15,7 @@ import msgspec
 from tidepool.drivers.sandbox.folders import open_under
 from tidepool.files import tree
 from tidepool.files.cursor import Cursor, Place
-from tidepool.model.unsent import LIST, MARK, MOST_UNSENT, Unsent, is_placeholder
+from tidepool.model.unsent import LIST, MARK, MOST_UNSENT, Unsent
 
 MOST_OWN_WATCHES = 20_000  # a user has some 60,000 for 8 GB, so further files are watched by their folders
 _MOST_LIST_BYTES = 128 << 20
@@ -172,6 +172,11 @@ class Watch:
                     watch, mask, _, length = _EVENT.unpack_from(events, at)
                     at += _EVENT.size + length
                     yield (watch, events[at - length : at].rstrip(b"\0")), mask
+
+
+def is_placeholder(status: os.stat_result) -> bool:
+    """An empty one is all that the submitter has, and so may be used."""
+    return stat.S_ISREG(status.st_mode) and status.st_size > 0 and status.st_mtime_ns % 10**9 == MARK
 
 
 def _checked(result: int) -> int:

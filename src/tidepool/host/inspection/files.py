@@ -14,6 +14,7 @@ from contextlib import ExitStack, contextmanager, suppress
 from itertools import islice
 from pathlib import Path
 
+from tidepool.drivers.snapshot.placeholders import is_placeholder
 from tidepool.model.errors import Code, Subcode, TidepoolError
 from tidepool.model.limits import MAX_FILES
 from tidepool.model.live import (
@@ -28,7 +29,6 @@ from tidepool.model.live import (
     escaped,
     unescaped,
 )
-from tidepool.model.unsent import is_placeholder
 
 MOST_STEPS = 256  # along a path and its links. Each takes a descriptor.
 ENTRY_BYTES = 64  # in an answer, besides its name and its target
