@@ -19,7 +19,7 @@ from pathlib import Path
 from typing import Any, NamedTuple
 
 from tidepool import linux
-from tidepool.client import handshakes
+from tidepool.client import handshakes, proxy
 from tidepool.client.config import ClientConfig
 from tidepool.client.last_stamp import LastStamp
 from tidepool.client.numbering import Change, Numbering
@@ -29,7 +29,7 @@ from tidepool.model.ids import Address, UserName
 from tidepool.model.limits import user_name
 from tidepool.model.problem import HTTP_STATUS, error_in
 from tidepool.model.routes import ACT_AS_HEADER, FORGOTTEN, POSITION_HEADER, STAMP_HEADER
-from tidepool.net.addresses import LEADER_HEADER, split_address
+from tidepool.net.addresses import LEADER_HEADER
 from tidepool.net.identity import Role, tls_name
 from tidepool.net.tls import visitor_context
 
@@ -282,7 +282,7 @@ class Transport:
 
 
 def _dial(address: Address, timeout: float) -> socket.socket:
-    plain = socket.create_connection(split_address(address), timeout)
+    plain = proxy.connect(address, timeout)
     plain.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
     if sys.platform != "win32":  # which lacks the option
         # Or a write on a slow link would wait for megabytes to drain, and pass for silence.
