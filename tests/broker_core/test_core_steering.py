@@ -227,3 +227,15 @@ def test_growth_is_refused_where_it_cannot_happen():
     assert "release that knows `max_disk`" in refused(Code.INVALID, Pool().submit, max_disk=9 * GIB)
     assert "less than memory" in refused(Code.INVALID, roomy().submit, max_memory=GIB)
     assert "A VM keeps" in refused(Code.INVALID, roomy().submit, runtime="vm", max_memory=9 * GIB)
+
+
+def test_nothing_new_enters_the_ledger_while_an_old_broker_may_lead():
+    pool = roomy()
+    job = pool.submit()
+    for heard in ({"one": False, "two": True}, {}):
+        pool.core.old_brokers.hear(["one", "two"], heard)
+        assert "`priority` needs" in refused(Code.CONFLICT, pool.submit, priority=1)
+        assert "upgrade two" in refused(Code.CONFLICT, edit, pool, job, priority=1)
+        pool.submit(array=2)
+    pool.core.old_brokers.hear(["one", "two"], {"two": False})
+    assert edit(pool, job, priority=1) == 1

@@ -29,7 +29,7 @@ from tidepool.net.http import json_response, require_member
 from tidepool.net.identity import Role, tls_name
 from tidepool.node.checked_file import read_checked, write_checked
 from tidepool.node.folder import Folder
-from tidepool.node.version import too_old
+from tidepool.node.version import VERSION, too_old
 
 PATH = "/peers"
 DIAL_BACK_PATH = "/peers/dial-back"
@@ -97,6 +97,7 @@ class Report(Struct, frozen=True):
     plans_move: bool = False  # of the ledger to etcd, though the pool has fewer than three brokers
     ports_reached: tuple[Address, ...] = ()  # see `replication.ports`
     logs_joins: bool = False  # of hosts, as every broker has since 0.5.1
+    version: str = ""  # of Tidepool. 0.5.1 does not say.
     disk_size: int = 0
     inside: Address | None = None  # see `Member`
     last_backup: LastBackup = LastBackup()
@@ -433,6 +434,7 @@ class BrokerPeers:
             plans_move=time.monotonic() < self._plans_move_until,
             ports_reached=self.ports_reached,
             logs_joins=True,
+            version=VERSION,
             disk_size=self.disk_size,
             inside=self.inside,
             last_backup=self.last_backup,

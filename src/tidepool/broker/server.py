@@ -196,6 +196,9 @@ class Broker:
                 commit_loop.apply(partial(_witness, report.last_led[1]))
 
     def _compare_releases(self) -> None:
+        brokers, reports = self._peers.brokers(), self._peers.reports
+        is_old = {name: not reports[at].version for name, at in brokers.items() if at in reports}
+        self._leadership.commit_loop().apply(lambda core: core.old_brokers.hear(brokers, is_old))
         others = set(self._peers.brokers().values()) - {self._folder.address}
         heard = [each.logs_joins for address, each in self._peers.reports.items() if address in others]
         if len(heard) == len(others) or not all(heard):

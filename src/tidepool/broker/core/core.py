@@ -21,6 +21,7 @@ from tidepool.broker.core.jobs.exports import Exports
 from tidepool.broker.core.jobs.history import Histories
 from tidepool.broker.core.jobs.notices import Notices
 from tidepool.broker.core.jobs.records import Jobs
+from tidepool.broker.core.old_brokers import OldBrokers
 from tidepool.broker.core.outbox import Batch, Outbox
 from tidepool.broker.core.placement.assignments import Assignments
 from tidepool.broker.core.placement.directory import Demand, Directory
@@ -98,14 +99,26 @@ class BrokerCore:
         self._assignments = assignments
         self.storage = storage
         dependencies = self.dependencies = Dependencies(outbox, jobs)
+        old_brokers = self.old_brokers = OldBrokers()
         notices = self.notices = Notices(ledger, outbox, audit, accounts, jobs, clock)
         self.admission = Admission(
-            outbox, jobs, queue, accounts, directory, storage, exports, dependencies, notices, clock, settings
+            outbox,
+            jobs,
+            queue,
+            accounts,
+            directory,
+            storage,
+            exports,
+            dependencies,
+            notices,
+            old_brokers,
+            clock,
+            settings,
         )
         self.control = Control(
             outbox, jobs, histories, directory, storage, exports, dependencies, assignments
         )
-        self.editor = Editor(outbox, jobs, histories, directory, clock)
+        self.editor = Editor(outbox, jobs, histories, directory, old_brokers, clock)
         witnesses = Witnesses(ledger, outbox, members, directory, assignments, clock)
         unheard = self.unheard = UnheardHosts(ledger, outbox, members, self.control)
         self.merged = frozenset(ledger.raw(Table.MERGED))

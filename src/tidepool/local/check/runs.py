@@ -31,6 +31,7 @@ from tidepool.host.core.residence import most_room
 from tidepool.host.instance.cost import CostMeter
 from tidepool.host.instance.saving import capture_of
 from tidepool.local.check import logs
+from tidepool.model.growth import ceiling
 from tidepool.model.job import Outcome, SaveCost
 from tidepool.model.job_paths import WORK
 from tidepool.model.spec import VM, JobSpec
@@ -219,7 +220,7 @@ class Runner:
             epoch=len(run.restores) + 1,
             checkpoint=len(run.saves),
             spec=subject.spec,
-            limits=subject.spec.needs,
+            limits=ceiling(subject.spec.needs, subject.spec),
             directory=self._directory,
             scratch=run.folder / "scratch",
             stdout=run.stdout,
@@ -229,7 +230,7 @@ class Runner:
             container=subject.container,
             memory_room=0
             if self._directory.parent == run.folder
-            else most_room(subject.spec.needs, subject.spec),
+            else most_room(ceiling(subject.spec.needs, subject.spec), subject.spec),
             gives_way=False,  # its time is short, and whoever asked for it is waiting
             carried=self._pinned,
             on_waiting=self._note_awaited,

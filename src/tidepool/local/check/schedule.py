@@ -175,7 +175,7 @@ async def _try(subject: Subject, folder: Path, seconds: float, say: Say) -> Verd
 def _in_memory(spec: JobSpec) -> Iterator[Path | None]:
     """A name for the job's directory where folders are listed in another order, as on another host."""
     is_usable = memory_folders.size() and memory_folders.is_like_a_disk()
-    if not is_usable or shutil.disk_usage(memory_folders.ROOT).free < spec.needs.disk:
+    if not is_usable or shutil.disk_usage(memory_folders.ROOT).free < (spec.max_disk or spec.disk):
         yield None
         return
     memory_folders.sweep(os.geteuid())

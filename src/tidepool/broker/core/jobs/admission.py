@@ -19,6 +19,7 @@ from tidepool.broker.core.jobs.notices import Notices
 from tidepool.broker.core.jobs.old_inputs import without_folders
 from tidepool.broker.core.jobs.parents import UNSUCCESSFUL
 from tidepool.broker.core.jobs.records import Jobs
+from tidepool.broker.core.old_brokers import OldBrokers
 from tidepool.broker.core.outbox import Outbox
 from tidepool.broker.core.placement.directory import Demand, Directory
 from tidepool.broker.core.schema import Submission
@@ -105,6 +106,7 @@ class Admission:
         exports: Exports,
         dependencies: Dependencies,
         notices: Notices,
+        old_brokers: OldBrokers,
         clock: Clock,
         settings: Settings,
     ) -> None:
@@ -117,6 +119,7 @@ class Admission:
         self._exports = exports
         self._dependencies = dependencies
         self._notices = notices
+        self._old_brokers = old_brokers
         self._clock = clock
         self._settings = settings
 
@@ -234,6 +237,7 @@ class Admission:
         user, spec = submission.user, submission.spec
         demand = Demand.of(submission, spec.needs)
         self._accounts.get(user)
+        self._old_brokers.require_readable(spec)
         if spec.notify and not rerun_of:  # whose owner could not leave it out
             self._notices.require_deliverable(user)
         if rerun_of:

@@ -12,6 +12,7 @@ from tidepool.broker.core.jobs.admission import require_offered
 from tidepool.broker.core.jobs.family import Family, edited
 from tidepool.broker.core.jobs.history import Histories
 from tidepool.broker.core.jobs.records import Jobs
+from tidepool.broker.core.old_brokers import OldBrokers
 from tidepool.broker.core.outbox import Outbox
 from tidepool.broker.core.placement.directory import Directory
 from tidepool.broker.core.settings import Clock
@@ -26,12 +27,19 @@ from tidepool.model.views import Affected, EditRequest
 
 class Editor:
     def __init__(
-        self, outbox: Outbox, jobs: Jobs, histories: Histories, directory: Directory, clock: Clock
+        self,
+        outbox: Outbox,
+        jobs: Jobs,
+        histories: Histories,
+        directory: Directory,
+        old_brokers: OldBrokers,
+        clock: Clock,
     ) -> None:
         self._outbox = outbox
         self._jobs = jobs
         self._histories = histories
         self._directory = directory
+        self._old_brokers = old_brokers
         self._clock = clock
 
     def edit(self, user: UserName, job: JobId, request: EditRequest) -> Affected:
@@ -46,6 +54,7 @@ class Editor:
             raise _invalid(f"max_running is for a whole array, and {job} is one job.{whole}")
         if not count:
             raise TidepoolError(Code.CONFLICT, f"{job} is over. `tidepool rerun` takes other limits.")
+        self._old_brokers.require_none("An edit")
         self._check(family, [record] if record else self._examples(family), request)
         answer = Affected(job, count)
         self._outbox.boundary()
