@@ -79,6 +79,7 @@ def test_every_wait_for_the_last_save_ends():
 def test_one_that_would_overrun_its_host_or_cannot_be_saved_ends_at_once():
     assert passes(running(checkpoint=EXIT), 2100 * MIB) == "Remove"
     assert passes(running(), 3 * GIB) == "Remove"
+    assert passes(running(max_memory=4 * GIB), 3 * GIB) == "SetDue"
     assert passes(running("trial"), GIB) == "Remove"
 
 

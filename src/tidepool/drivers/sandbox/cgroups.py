@@ -6,7 +6,7 @@
             */   one for each sandbox
 
 Sampling still judges a job's memory, so that it passes or fails alike on every host. The kernel's limit lies
-a little higher, and stops what sampling is too slow for or cannot see.
+higher, so that a job can be saved first, and stops what sampling is too slow for or cannot see.
 """
 
 import logging

@@ -44,7 +44,8 @@ class Sizes:
                     return
         # A snapshot stops it within moments. A job that saves itself goes on, perhaps for minutes.
         spare = self._capacity.lent if instance.spec.snapshots else self._capacity.room().free
-        if size == "memory" and used - needs.memory > max(spare.memory, needs.memory // 4):
+        is_runaway = size == "memory" and used - needs.memory > max(spare.memory, needs.memory // 4)
+        if is_runaway and not (instance.spec.snapshots and used <= most):
             instance.abandon(outcome, now)
         else:
             instance.stop_once_saved(outcome, now, is_past_most=used > most)
