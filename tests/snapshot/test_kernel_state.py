@@ -361,7 +361,7 @@ async def test_anything_else_is_declined_for_as_long_as_it_lasts(start, cause, w
     job = await start(python=f"{IMPORTS}{cause}\nmove()\n{cure}\nmove()")
     assert await job.at_move(), job.launch.stderr.read_text()
     for _ in range(2):
-        with pytest.raises(Declined, match=f'{word}.*"files"'):
+        with pytest.raises(Declined, match=f'{word}.*"exit"'):
             await job.save()
     job.go_on()
     assert await job.at_move(), job.launch.stderr.read_text()

@@ -20,7 +20,10 @@ from tidepool.model.job import Cause, Outcome
 
 ROOT = Path(__file__).parents[2]
 FIRST_WITH_SNAPSHOTS = (0, 5)
-RELEASES = {"0.5.0": "4a366ebd1f41e26c9fb48ee3cd167239833677d1"}  # the commit of each
+RELEASES = {  # the commit of each
+    "0.5.0": "4a366ebd1f41e26c9fb48ee3cd167239833677d1",
+    "0.5.1": "7b7da0f584dfd3e42bbee929f4915e4bb31e8864",
+}
 
 
 @contextmanager
