@@ -50,3 +50,9 @@ Independent testing of jobs' ends met it again. No new way was found: `solve --r
 
 That does not reach `solve first || solve --restart`, the expected failure, or `--restart FILE`. To accept those would also accept `solve a; solve b --resume`, which `test_another_case_is_no_new_start_though_it_has_a_flag_to_resume` shows to be half done.
 No fact was found to replace the reading of the script for piped input. What the pipe held is gone before the host knows that the program will exit with 85.
+
+## No script is read
+
+The reading of scripts went with [the guesses about monitors](../all-processes-end.md). So `until echo 12 | solve; do :; done` fails aloud again if `solve` reads none of the files that it wrote, and names `TIDEPOOL_OWN_85`. One that reads its state succeeds as before.
+
+**Test.** `test_a_new_pipe_is_another_case_unless_the_program_reads_its_state`.

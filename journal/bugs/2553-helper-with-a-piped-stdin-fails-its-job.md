@@ -1,6 +1,6 @@
 # 2553: a helper with a piped stdin fails a sound job
 
-State: partly fixed.
+State: closed by [a rule that users can predict](../all-processes-end.md). A forgotten helper now always fails its job, `status` and `check` name it first, and `leftovers = "kill"` ends it. The rest of this entry is from before that.
 
 **Found by** independent testing of the fix of [216](216-leftovers-at-the-end.md), on a real pool. A program left a `sleep` running, and its job failed after 30 s, with that process named.
 That happened under `seq 100 | python3 ...`, under `python3 - <<END >log`, and with `stdin=PIPE` behind `>log`. 0.4.0 had a test that a job like the first succeeds.

@@ -1,6 +1,6 @@
 # 7303: a worker in a `while true` loop was killed as a monitor
 
-State: fixed.
+State: fixed. The guess that caused it [has since been deleted](../all-processes-end.md).
 
 **Found by** a review of [2553](2553-helper-with-a-piped-stdin-fails-its-job.md)'s fix, and by independent testing of the core. The job succeeded with rows missing.
 

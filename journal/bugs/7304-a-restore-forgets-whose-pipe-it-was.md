@@ -1,6 +1,6 @@
 # 7304: after a restore, an idle helper with an inherited pipe failed its job
 
-State: fixed.
+State: fixed. The guess that caused it [has since been deleted](../all-processes-end.md).
 
 **Found by** independent testing of the core. [2553](2553-helper-with-a-piped-stdin-fails-its-job.md) came back after one `hold`, and in a VM with no fault.
 

@@ -1,0 +1,24 @@
+# 9104: a job with scattered pages stands still for minutes, and is then never saved
+
+State: fixed. Its saves and restores are still slow.
+
+**Found by** a job that touches one page in 16 of a large table, as a lightly filled hash table does. With 1.8 GB each pause was 12 to 16 s. With 4.2 GB it was over 100 s and the snapshot was declined, and with 8.8 GB it passed the promised five minutes.
+
+| Cause | Fix | Gain by itself |
+|---|---|---|
+| `union` merged all spans so far with each new batch | It sorts once. | 23 s became 0.035 s for 470,000 spans, on busy cores. |
+| The limit of 64 GB counted blocks of 16 pages, so 4 GB could reach it | It counts pages, and there may be four times as many blocks. | The job of 4.2 GB is saved. |
+| The five minutes covered the engine, and not the search for pages | That search is given up four minutes after the dump began. | Only a test has reached that. |
+
+The job of 4.2 GB now pauses for 3.7 to 4.4 s, and came back with every page right. That of 8.8 GB was not run again.
+
+**Still slow.** With three hosts on four cores, `save` took 43 s, and the restore's last step 29 s. Each page is a block, a run and a message of its own.
+
+| Option | Why not |
+|---|---|
+| A block for every page of 64 GB | A manifest could take 640 MB, and any peer may send one. 16 GB, however scattered, covers a desktop. |
+| Pack the pages side by side | A new page would move all later ones, which deltas find by their places. It needs a new format too. |
+
+**Cost.** A manifest may take 224 MB, and not 64. A host of 0.5.1 refuses a copy with more blocks than it could have saved.
+
+**Tests.** `tests/snapshot/test_scattered_pages.py`.
