@@ -163,10 +163,13 @@ async def test_one_that_has_to_be_killed_fails_the_job(start, monkeypatch, scrip
         ("sleep 500 &", "kill", True),
     ],
 )
-async def test_a_restore_changes_no_verdict_on_one(start, monkeypatch, script, rule, is_success):
+@pytest.mark.parametrize("end", ["", "; touch again; exit 85"])
+async def test_neither_a_restore_nor_exit_85_changes_the_verdict(
+    start, monkeypatch, script, rule, is_success, end
+):
     monkeypatch.setattr(leftovers, "GRACE_SECONDS", 0.5)
     monkeypatch.setattr(leftovers, "IDLE_SECONDS", 1.0)
-    job = await start(f"{script} {MOVE}", leftovers=rule)
+    job = await start(f"[ -e again ] && exit; {script} {MOVE}{end}", leftovers=rule)
     await job.at_move()
     await job.restore(await job.save())
     job.go_on()
