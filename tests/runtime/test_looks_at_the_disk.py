@@ -21,7 +21,7 @@ def times_of_looks(monkeypatch, cost_of_look):
     clock = SimpleNamespace(monotonic=lambda: now, clock_gettime=lambda _: now, CLOCK_BOOTTIME=0)
     monkeypatch.setattr(watch, "time", clock)
     monkeypatch.setattr(usage, "check_disk", look)
-    watching = watch.Watch("bwrap", Mock(), None)
+    watching = watch.Watch("bwrap", Mock(directory="/", software=None, container=None, data={}), None)
     while now < 10:
         watching._check_disk([1])
         now += watching.gap
