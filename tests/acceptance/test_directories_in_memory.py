@@ -2,10 +2,10 @@
 
 import subprocess
 import time
-from pathlib import Path
 
 import pytest
 
+from tidepool import process_tree
 from tidepool.drivers.sandbox import memory_folders
 
 # It prints each step once, with the file system that it ran on.
@@ -61,7 +61,7 @@ def test_a_job_that_fits_lives_in_memory_and_gives_it_back(up):
     program = PROGRAM + "while os.environ['TIDEPOOL_EPOCH'] == '1': step('one'); time.sleep(0.1)\nstep('two')"
     job = world.submit("--checkpoint=exit", "--memory=200MB", "--disk=300MB", "--", "python3", "-c", program)
     host = world.saved(job).host
-    [work] = set(_directories(world, host))
+    [work] = world.until(lambda: set(_directories(world, host)))
     assert work.is_dir()
     world.local("kill", host)
     assert not work.exists()
@@ -86,7 +86,7 @@ def test_a_job_that_rewrites_much_moves_into_memory_and_out_when_it_outgrows_it(
 
 def _directories(world, host):
     for pid in world.job_processes(host):
-        for line in Path(f"/proc/{pid}/mountinfo").read_text().splitlines():
+        for line in process_tree.read(f"/proc/{pid}/mountinfo").splitlines():  # it may be between two starts
             if (fields := line.split())[4] == "/work":
                 yield memory_folders.ROOT / fields[3].lstrip("/")
 
@@ -125,7 +125,8 @@ sys.exit({then == "fails"} and not steps.exists())
 """
     flags = ("--memory=200MB", "--disk=300MB", "--checkpoint-every=1s")
     job = world.submit("--checkpoint=exit", *flags, "--", "python3", "-c", PROGRAM + program)
-    [work] = set(_directories(world, world.saved(job).host))
+    host = world.saved(job).host
+    [work] = world.until(lambda: set(_directories(world, host)))
     subprocess.run(["find", work.parent, "-type", "f", "-delete"], check=True)
     world.status(job, lambda view: view.is_over)
     assert world.run("logs", job).stdout.splitlines() == ["one in memory", "True"]

@@ -166,10 +166,9 @@ def test_an_end_without_its_result_does_not_replace_the_checkpoint(up):
 def test_a_job_that_exits_with_85_finds_its_folders_in_the_same_order_after_a_restore(up):
     world = up()
     script = "[ -d d ] || { mkdir d; touch $(seq -f d/%g 50 | shuf); ls -U d; exit 85; }; "
-    script += "[ -e /tmp/finish-$TIDEPOOL_JOB ] && exec ls -U d; sleep 0.3; exit 85"
+    script += "[ $TIDEPOOL_EPOCH = 1 ] || exec ls -U d; sleep 0.3; exit 85"
     flags = ("--checkpoint=files", "--checkpoint-every=1s", "--memory=99MB", "--disk=9MB")
     job = world.submit(*flags, "--", "sh", "-c", script)
-    world.local("kill", (before := world.status(job, lambda view: view.output_bytes)).host)
-    world.restored(job, before)
-    world.status(job, lambda view: view.is_over or (view.host and world.tell_to_finish(job, view.host)))
+    world.local("kill", world.status(job, lambda view: view.output_bytes).host)
+    world.run("wait", job)
     assert (names := world.run("logs", job).stdout.split())[:50] == names[50:]

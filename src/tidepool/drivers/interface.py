@@ -41,7 +41,8 @@ class Use:
     memory: int = 0  # without the directory's
     directory: int = 0
     mapped: int = 0  # of the directory's files, for writing
-    written: int = 0  # to the disk, by the processes that run now
+    written: int = 0  # to the disk
+    ended_written: int = 0  # of that, in sandboxes that have ended with exit 85
     peak_memory: int = 0
     peak_disk: int = 0
     cpu_seconds: float = 0.0  # of the whole sandbox

@@ -241,6 +241,7 @@ class Run(ABC):
         # Nobody collects processes that die with their sandbox, so only the last look has their time.
         use.cpu_seconds = max(use.cpu_seconds, use.ended_cpu_seconds + spent.ru_utime + spent.ru_stime)
         use.ended_cpu_seconds = use.cpu_seconds
+        use.ended_written += spent.ru_oublock * 512
         assert self._process.stderr is not None
         with self._process.stderr as errors:
             os.set_blocking(errors.fileno(), False)

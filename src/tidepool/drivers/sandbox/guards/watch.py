@@ -68,7 +68,7 @@ class Watch:
         verdict = next((x for x in verdicts if x and not (x.used and launch.is_spared(x))), None)
         usage.note_cpu(pids, launch.use)
         if not launch.memory_room:
-            launch.use.written = usage.written(pids)
+            launch.use.written = launch.use.ended_written + usage.written(pids)
             is_young = self._age() < MAPPING_SECONDS
             launch.use.mapped = usage.mapped_for_writing(pids, launch.spec.work) if is_young else 0
         return verdict or self.check_host() or (self._set_gap() if pids else None)
