@@ -19,7 +19,7 @@ A call may take a microsecond or a day, and nothing says which. Only the last of
 Splitting is safe because a job has no network and no shared files. One rule then covers a crash, too much memory, a time limit and a slow call: the culprit ends up alone.
 For the same reason a future can be cancelled until its job is *seen* to start, even if it has.
 
-Forking for each call would contain a crash without a rerun. It was not built, because every child would draw the same numbers from numpy's generator.
+Forking for each call would contain a crash without a rerun. It was not built, because every child would draw the same numbers from numpy's generator. [It was later](executor-compares.md), with a stream for each call.
 
 ## Pickling
 

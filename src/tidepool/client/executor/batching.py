@@ -16,7 +16,7 @@ from tidepool.client.session import Session
 
 BATCH_SECONDS = 2.0  # about what a job costs to start and end
 OVERRUN_SECONDS = 30.0
-MAX_BATCH_CALLS = 1_000
+MAX_BATCH_CALLS = 150  # a second of forks, whose cost a call that goes alone does not show
 MAX_BATCH_BYTES = 16 << 20  # of arguments and results, which a job holds in memory
 SPLIT_INTO = 8
 
