@@ -31,6 +31,8 @@ The old folder had all that the third column has. Besides, nothing took backups 
 Usually one is left. If there are more, they are joined by the merge that a given-up broker's return uses. That merge takes only ids which the ledger has skipped or not come to.
 So it begins from the ledger with the lowest ids, unless another has skipped those. Tokens and limits are the first ledger's.
 
+Run again, the experiment above keeps all that its third column does. As its controller's disk is lost too, the pool still waits for `broker recover`, and then holds its unfinished jobs.
+
 **The review counts from the backup.** Controllers are believed if they have seen the ledger's last write, and `take` waits four beats so that they have. Nobody waited when the old broker died.
 Counting from its last write would have sent an ordinary restore to `broker recover`, which holds every job.
 
