@@ -28,7 +28,7 @@ The digest leaves out the environment's files, which change as Python compiles t
 
 ## Storage plugins
 
-Jobs have no network, so the submitter retrieves inputs and stores outputs, and the job's Snakemake is told that no file is in storage. Local copies stay in `.snakemake/storage`.
+Jobs have no network, so the submitter retrieves inputs and stores outputs, and the job's Snakemake takes each for its local copy. Merely making `is_storage` false broke Snakemake's own assertions. The `http` and `fs` plugins ran on a pool, and `fs` as the default provider too. Local copies stay in `.snakemake/storage`.
 
 ## What failed
 

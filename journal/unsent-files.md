@@ -41,10 +41,24 @@ This replaced the guesses from holes and access times about what had been append
 
 ## What users gain and lose
 
-To be measured.
+One workflow of 25 rules ran on a pool of three hosts, with the plugin before and after, and each output was compared with the command's at home. The rules were written to meet the placeholders, and hide each name in a variable, so they are no sample of users' rules.
+
+| Rules | Count | Before | After |
+|---|---|---|---|
+| `ls`, `find`, `glob`, sizes, a rename over a file, a deletion | 6 | Right | Right |
+| `realpath`, `test -r` | 2 | Wrong | Right |
+| An absolute label, a look for its index, an overwrite that is read back | 3 | Loud | Right |
+| A read whose failure is passed over: `cat`, `configparser`, `awk`, Perl, `grep -r`, `cp`, `tar`, `.`, a hidden folder | 9 | Wrong | Loud |
+| **An append to an undeclared file, a `touch` of one, a read that makes no difference** | 3 | Right | **Loud** |
+| A placeholder's mode, and a file in a folder too large to list | 2 | Wrong | Wrong |
+
+So wrong answers fell from 13 to 2, and three kinds of rule that worked now need a declaration. The run took 74 s before and 84 s after, once each. Both shared four cores with another pool, and the new plugin ran first, on hosts that lacked the software.
+
+Two jobs with 30,000 placeholders each were held and released on a real pool. One gave home's path and count. The other was restored on another host, opened a placeholder there, and failed by its name.
 
 ## Left
 
 - Beyond 5,000 names in folders that nothing was seen to use, a folder is not listed. Opening a name that is not there leaves no event, so a tool can still go on without such a file, or one in `.git`.
+- A placeholder's mode has the setuid bit, and the fraction of its time is not home's.
 - A project directly in `/data`, `/tmp` or `/` can no longer reach `../other` there, and one under `/usr` or `/etc` cannot run at all. Both fail at once, and say why. A link from the project mends the first.
 - The watch ran only on Linux 7.3, on ext4 and tmpfs. The order of a truncation's events was reasoned for older kernels, and not run.

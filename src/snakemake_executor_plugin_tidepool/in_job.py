@@ -302,11 +302,23 @@ def _pass_targets_as_words() -> None:
     )
 
 
+def _take_storage_for_plain_files() -> None:
+    """The submitter retrieves and stores them, and the job has only their local copies."""
+    from snakemake import storage
+    from snakemake.io import flag
+
+    def plain(path: Any, stored: Any) -> Any:
+        local = flag(str(stored.local_path()), "local")  # so that a default provider passes over it
+        local.flags.update(getattr(path, "flags", {}))
+        return local
+
+    storage.flag_with_storage_object = plain
+
+
 def main() -> None:
     """It stands in for `python`, so its arguments begin with `-m snakemake`."""
     from snakemake import cli
     from snakemake.executors.local import Executor
-    from snakemake.io import _IOFile
     from snakemake.workflow import Workflow
 
     root, arguments = os.path.dirname(program := os.path.abspath(sys.argv[0])), sys.argv[3:]
@@ -319,7 +331,7 @@ def main() -> None:
         return run(executor, job)
 
     _pass_targets_as_words()
-    _IOFile.is_storage = False  # the submitter retrieves and stores those
+    _take_storage_for_plain_files()
     Executor.run_single_job = run_as_told
     Executor.get_python_executable = lambda _: f"{sys.executable} -P {program}"
     for folder in (folders := plan["folders"]):
