@@ -110,6 +110,9 @@ def test_only_its_user_and_an_administrator_see_into_a_job(shared_pool, client, 
         for look in (eve.ps, eve.ls, lambda job: eve.tail_file(job, "absolute", follow=True)):
             with pytest.raises(TidepoolError, match="You have no job"):
                 list(look(job))
+        for route in ("", "/file?path=run/1/log"):
+            with pytest.raises(TidepoolError, match="You have no job"):
+                eve._transport.request("GET", f"/results/{job}{route}")
         hers = eve.submit(JobSpec(("sleep", "600")))
         with Client(shared_pool.client_file, as_user="eve") as admin:
             until(lambda: [each.command for each in admin.ps(hers).processes] == [("sleep", "600")])

@@ -103,6 +103,7 @@ def test_hosts_that_only_dial_out_save_through_a_relay_and_the_pool_says_so(pool
         ):
             assert time.monotonic() < deadline, client.status(job)
             time.sleep(0.2)
+        assert [each.command for each in client.ps(job).processes] == [("sleep", "600")]
         [metric] = [
             each for each in _of_campuses(client.pool().campuses) if each.name.endswith("lab_relayed")
         ]

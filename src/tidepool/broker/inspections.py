@@ -25,7 +25,7 @@ FILES_KEPT_SECONDS = 0.25
 # Answers share the controllers' links with saves and restores, so each user gets only so much of those.
 BYTES_A_SECOND = 8 << 20
 LEAST_CHARGE = 16 << 10
-FOLLOWERS_A_SECOND = 100  # take about a twentieth of the leader's core
+FOLLOWERS_A_SECOND = 100  # take under a fifth of the leader's core
 FOLLOWING_SECONDS = (0.5, 5.0)
 
 _Key: TypeAlias = tuple[JobId, int, Question]

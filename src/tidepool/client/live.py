@@ -113,7 +113,7 @@ class Follower:
                 view = self._call(routes.STATUS, BRIEF_STATUS, self._job, patience=FOREVER)
                 if view.is_over:
                     return None
-                why = f"{view.id} is {view.state}."
+                why = f"Job {view.id} is {view.state}."
             if why != said and (not self._epoch or time.monotonic() > began + QUIET_SECONDS):
                 self._note(f"{why} Waiting.")
                 said = why
@@ -125,7 +125,7 @@ class Follower:
 
     def _take(self, part: FilePart) -> Iterator[bytes]:
         if self._epoch not in (0, part.epoch):
-            self._note(f"{self._job} was restored, so the file went back to how it was saved.")
+            self._note(f"Job {self._job} was restored, so the file went back to how it was saved.")
             self._checked, self._is_restored = 0, True
         self._epoch = part.epoch
         if self._start is None:
@@ -176,10 +176,8 @@ class Follower:
                 if error.code not in (Code.NOT_FOUND, Code.CONFLICT, Code.TOO_LARGE):
                     raise
                 if not self._epoch:
-                    raise TidepoolError(error.code, f"{self._job} is over. {error.message}") from None
-                self._note(
-                    f"{self._job} is over. The file is not among its results, so its end may be missing."
-                )
+                    raise TidepoolError(error.code, f"Job {self._job} is over. {error.message}") from None
+                self._note("The job is over. The file is not among its results, so its end may be missing.")
                 return
             size, offset = int(answer.headers[routes.SIZE_HEADER]), self._query.offset
             if offset is None:

@@ -47,27 +47,27 @@ class Runner:
     def _to_ask(self) -> HostInfo:
         job, state, host = self.record.id, self.record.state, self.host
         if self.is_vm:
-            raise TidepoolError(Code.CONFLICT, f"{job} is a virtual machine, and its host cannot see inside.")
+            raise TidepoolError(Code.CONFLICT, f"Job {job} is a VM, and its host cannot see inside.")
         if state is not JobState.RUNNING:
             fetch = "fetch" if state in FINAL_STATES else "fetch --checkpoint"
             has_files = self.record.results if state in FINAL_STATES else self.record.saved
             remedy = f" `tidepool {fetch} {job}` gets its files." if has_files else ""
             raise TidepoolError(
-                Code.CONFLICT, f"{job} is not running: its state is {state}.{remedy}", Subcode.NOT_RUNNING
+                Code.CONFLICT, f"Job {job} is not running: its state is {state}.{remedy}", Subcode.NOT_RUNNING
             )
         if host is None or host.offer is None or self.record.lost_at:
             raise self._silence()
         if not host.offer.can_inspect:
             raise TidepoolError(
                 Code.CONFLICT,
-                f"{job} runs on {host.name}, which cannot show a job until it and its controller are "
+                f"Job {job} runs on {host.name}, which cannot show a job until it and its controller are "
                 "upgraded to 0.6.",
             )
         return host
 
     def _silence(self) -> TidepoolError:
         return TidepoolError(
-            Code.CONFLICT, f"The host of {self.record.id} does not answer.", Subcode.NO_ANSWER
+            Code.CONFLICT, f"The host of job {self.record.id} does not answer.", Subcode.NO_ANSWER
         )
 
 

@@ -76,7 +76,8 @@ class Meter:
             peak_memory=max(used.peak_memory, fresh.use.memory),
             cpu_seconds=round(used.cpu_seconds + since_check, 2),
         )
-        return Processes(launch.epoch, cores, fresh.use.memory, len(own), used, processes)
+        count = sum(pid in sample.times for pid in own) if totals_only else len(processes)
+        return Processes(launch.epoch, cores, fresh.use.memory, count, used, processes)
 
 
 def _is_recent(use: Use) -> bool:
