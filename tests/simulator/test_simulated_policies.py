@@ -16,8 +16,10 @@ from drills.simulator.baselines.plans import PLANS
 from drills.simulator.baselines.pool import BaselinePool
 from drills.simulator.costs import Costs
 from drills.simulator.figures import figures, play
+from drills.simulator.places import Seat, Size
 from drills.simulator.pool import Pool
 from drills.simulator.slices import Slice, play_in_slices
+from drills.trace import Batch
 from tidepool.policy.tuning import Tuning
 
 TINY_FILE = Path(__file__).with_name("tiny.toml")
@@ -91,9 +93,9 @@ def test_slices_count_each_hour_once_and_agree_with_a_whole_run():
 
 def test_a_slot_that_was_free_only_in_the_warm_up_makes_no_job_eligible():
     books = Accounts()
-    books.lent += [(0.0, 1)]
-    overtaken, running = (Account(None, None, submitted_at) for submitted_at in (10.0, 20.0))
-    running.started_at = 20.0
+    books.hosts, batch = {"only": Size(1, 1, 1 << 40)}, Batch("ada", TINY.jobs[0], ())
+    overtaken, running = (Account(batch, None, submitted_at) for submitted_at in (10.0, 20.0))
+    running.started_at, running.seats = 20.0, [Seat(20.0, "only")]
     books.jobs += [overtaken, running]
     books.opened_at, books.now = 3600.0, 7200.0
     books.close()

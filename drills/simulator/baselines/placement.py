@@ -73,6 +73,7 @@ class Placement:
         self.hosts: dict[str, Host] = {}
         self.host_of: list[Host] = []  # by slot
         self._taken: set[int] = set()
+        self._full: set[tuple[object, ...]] = set()  # searches that have failed since room last came free
         self._most_memory = max(kind.memory for kind in scenario.jobs)
         self._most_cores = max(kind.cores for kind in scenario.jobs)
         by_lab = offers(scenario)
@@ -98,6 +99,7 @@ class Placement:
         if host.is_up == on:
             return
         host.is_up, lab = on, host.lab
+        self._full.clear()
         (lab.up.append if on else lab.up.remove)(host)
         lab.campus.lent += len(host.slots) if on else -len(host.slots)
         for slot in host.slots:
@@ -111,6 +113,7 @@ class Placement:
 
     def release(self, slot: int, needs: Needs) -> None:
         self._taken.remove(slot)
+        self._full.clear()
         if self.host_of[slot].is_up:
             self._list(slot, free=True)
         self._weigh(slot, needs, -1)
@@ -121,6 +124,14 @@ class Placement:
         return next((slot for slot in host.slots if host.is_up and slot not in self._taken), None)
 
     def slot_in(self, labs: Sequence[Lab], needs: Needs) -> int | None:
+        """`labs` are a campus's, or all."""
+        search = (labs[0], len(labs), needs.cpu_class, needs.kind.cores, needs.kind.memory)
+        slot = None if search in self._full else self._search(labs, needs)
+        if slot is None:
+            self._full.add(search)
+        return slot
+
+    def _search(self, labs: Sequence[Lab], needs: Needs) -> int | None:
         weight = needs.weight
 
         def load(lab: Lab) -> tuple[bool, bool, float, float]:
