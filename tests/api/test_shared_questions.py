@@ -2,12 +2,15 @@
 
 import asyncio
 from collections import Counter
+from unittest.mock import Mock
 
 import msgspec
 import pytest
 
 from tidepool.broker import inspections
+from tidepool.broker.api.live import Runner
 from tidepool.model.errors import TidepoolError
+from tidepool.model.fleet import HostInfo, Offer
 from tidepool.model.host_messages import Inspected
 from tidepool.model.job import JobRecord, JobState
 from tidepool.model.live import Answer, FilePart, FileQuery, Question
@@ -51,3 +54,11 @@ async def test_one_users_questions_are_rationed_and_anothers_are_not(asking):
     *hers, his = await asyncio.gather(*questions, return_exceptions=True)
     assert sum(isinstance(each, TidepoolError) for each in hers) == 100 - 31
     assert (his, len(sent)) == (None, 32)
+
+
+@pytest.mark.parametrize(("is_vm", "why"), [(True, "is a VM"), (False, "upgraded to 0.6")])
+async def test_a_host_that_could_not_answer_is_not_asked(is_vm, why):
+    record = JobRecord("1", "ada", 1, JobState.RUNNING, Resources(), epoch=1)
+    host = HostInfo("pc", "north", "a", offer=Offer(1, Resources(), "x86_64", can_inspect=is_vm))
+    with pytest.raises(TidepoolError, match=why):
+        await Runner(record, host, is_vm).ask(Mock(), Question())

@@ -96,6 +96,16 @@ def test_what_is_no_file_of_the_jobs_is_refused(client, job, path, why):
         list(client.tail_file(job, path))
 
 
+@pytest.mark.parametrize(
+    "query", ["path=%ff", "path=%ed%a0%80", "path=%00", "path=run/1/log&offset=-1", "x=1"]
+)
+def test_a_malformed_query_is_only_refused(client, job, query):
+    for route in (f"/v1/jobs/{job}/file", f"/v1/jobs/{job}/folder", f"/results/{job}/file"):
+        with pytest.raises(TidepoolError) as refusal:
+            client._transport.request("GET", f"{route}?{query}", patience=0)
+        assert refusal.value.code in ("invalid", "not_found", "conflict")
+
+
 def test_a_terminal_obeys_nothing_in_a_file(shared_pool, job):
     ours, theirs = pty.openpty()
     command = [sys.executable, "-m", "tidepool.cli", "tail", job, ODD]

@@ -17,7 +17,7 @@ from tidepool.model.live import FolderEntry, Process
 from tidepool.model.units import format_duration, format_size
 
 MOST_INDENTS = 8
-LAST_YEAR = 253_402_214_400  # a job may give its files any time
+LATEST_TIME = 32_000_000_000  # that every system can show, and a job may give its files any
 _COLOURS = re.compile(r"\x1b\[[0-9;:]*[mK]")
 _BETWEEN_BREAKS = re.compile(r"[^\n\r\t]+")
 _MARKS = {"folder": "/", "fifo": "|", "socket": "="}
@@ -96,7 +96,7 @@ def _rows(processes: Sequence[Process]) -> Iterator[tuple[object, ...]]:
 
 def _line(entry: FolderEntry) -> str:
     size = format_size(entry.size) if entry.kind == "file" else "-"
-    is_sane = 0 <= entry.modified_at < LAST_YEAR
+    is_sane = 0 <= entry.modified_at < LATEST_TIME
     when = time.strftime("%Y-%m-%d %H:%M:%S", time.localtime(entry.modified_at)) if is_sane else "?"
     name = entry.name + (f" -> {entry.target}" if entry.target else _MARKS.get(entry.kind, ""))
     return f"{size:>9}  {when:19}  {printable(name)}\n"

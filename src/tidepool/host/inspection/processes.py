@@ -14,6 +14,7 @@ from tidepool.model.job import ResourceUse
 from tidepool.model.live import MAX_ANSWER_BYTES, Process, Processes, escaped
 
 SHORTEST_SECONDS, LONGEST_SECONDS = 0.2, 7.0  # over which CPU time is averaged
+YOUNG_SECONDS = 3.0  # until then its start serves as a sample, so whoever awaits that start is not delayed
 MAX_COMMAND_BYTES = 4096
 _TICKS = os.sysconf("SC_CLK_TCK")
 _STATES = {"R": "running", "S": "sleeping", "I": "sleeping", "D": "disk wait", "Z": "ended", "X": "ended"}
@@ -56,7 +57,11 @@ class Meter:
         if totals_only and _is_recent(use):
             return 0.0
         if _now() - self._earlier.at > LONGEST_SECONDS:
-            self._earlier = _Sample.of(use.pids())
+            self._earlier = sample = _Sample.of(use.pids())
+            started_at = min((each.started_at for each in sample.times.values()), default=sample.at)
+            if sample.at - started_at < YOUNG_SECONDS:
+                self._earlier = _Sample(started_at, {})
+                return 0.0
         return max(self._earlier.at + SHORTEST_SECONDS - _now(), 0.0)
 
     def measure(self, launch: Launch, used: ResourceUse, totals_only: bool) -> Processes:
