@@ -50,7 +50,7 @@ We then tried 34 further programs: 24 that should be right, with NumPy, SciPy, p
 Two further runs of the `map` took 26 and 48 s, the last beside other work. The first version took 49 s on an earlier day. In a job a call costs 6.1 ms at the median, where a bare fork and wait cost 3.0.
 A package that only the call imports is imported for each call. Calls that change an input, or whose modules start a thread, get a job each.
 
-Those runs allowed 1,000 calls in a batch, and **that was a mistake.** A call that goes alone shows no fork, so all 1,000 calls of `drills.batches map` went into one job, which the drill kept killing. Its rounds took 14.5 to 35.1 s, past its limit of 30. A batch now has 150 calls at most.
+Those runs allowed 1,000 calls in a batch, and **that was a mistake.** A call that goes alone shows no fork, so all 1,000 calls of `drills.batches map` went into one job, which the drill kept killing. Its rounds took 14.5 to 35.1 s, past its limit of 30. A batch now has 150 calls at most. With the same seed the drill then passed, through the kills of 21 busy hosts and 10 leaders, in rounds of 12.5 to 18.5 s on four cores. The `map` of 10,000 took 30 s in one run, at a load of 47.
 
 The code grew from 1,934 lines to about 2,650.
 
