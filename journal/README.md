@@ -28,6 +28,7 @@ These are records of their time. [The manual](../README.md#the-manual) describes
 | | [relays](relays.md), [slow-peers](slow-peers.md) | NAT and firewalls; slow holders and dead connections |
 | | [failover](failover.md) | Where the five seconds after a machine's death go |
 | | [client](client.md), [web-page](web-page.md) | The API, the commands and the page |
+| | [steering](steering.md) | Priorities, edits, memory and disk that grow, and messages |
 | | [read-only-data](read-only-data.md) | Large inputs that are in no checkpoint |
 | | [sweeps](sweeps.md), [workflows](workflows.md) | One job for each row; jobs that wait for others and read their results |
 | | [executor](executor.md), [executor-compares](executor-compares.md), [snakemake](snakemake.md), [unsent-files](unsent-files.md), [convert](convert.md) | Python functions, Snakemake with its paths and unsent files, and other schedulers' files |
