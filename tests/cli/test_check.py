@@ -54,12 +54,16 @@ JOBS = {
     "cannot restart": (counting("echo $n", start=f"mkdir out || exit 3; {LOAD}"), 1, "fails after a restore"),
     "a filter that buffers": (behind(counting("echo $n"), "sed s/a/b/"), 0, "resumes properly"),
     "a log that it appends to": (counting("echo $n | tee -a log"), 0, "resumes properly"),
-    "a log that tee empties": (behind(counting("echo $n"), "tee log"), 1, "emptied 'log'"),
+    "a log that tee empties": (behind(counting("echo $n"), "tee log"), 1, "resumes wrongly"),
     "a lock": (counting("echo $n", start=f"mkdir run.lock || exit 3; {LOAD}"), 1, "brings back 'run.lock'"),
     "never exits": ("echo done", 1, "did not exit with 85 before it ended"),
     "fails anyway": ("echo oops >&2; exit 2", 1, "left alone: it exits with code 2.\n  oops"),
     "random": (counting("cat /proc/sys/kernel/random/uuid"), 4, "not deterministic"),
-    "quiet": (counting(":", end="echo $n > result"), 0, "0 lines of stdout and 2 results match"),
+    "quiet": (
+        counting(":", leave="exit 85", end="echo $n > result"),
+        0,
+        "0 lines of stdout and 2 results match",
+    ),
     "never reads its state": (counting(":", start="n=0"), 4, "may have started over"),
     "starts over after a stage that prints": (
         counting("sleep 0.05", start="[ -e mesh ] || { echo meshed; touch mesh; }; n=0", until=60),
@@ -82,7 +86,7 @@ def test_a_job_gets_the_verdict_that_it_deserves(check, job):
 def test_a_job_that_counts_on_the_order_of_a_folder_is_caught(check, listing, code):
     start = f"[ -d cases ] || {{ mkdir cases; (cd cases; touch $(seq 30)); }}; {LOAD}"
     step = f"{listing} | sed -n ${{n}}p >>seen; sleep 0.05"
-    script = counting(step, start, until=30, end="sort seen")
+    script = counting(step, start, until=30, leave="exit 85", end="sort seen")
     exit_code, said = check(script, more='disk = "10MB"\nresults = ["n"]')
     assert (exit_code, "sort the names" in said) == (code, bool(code)), said
 

@@ -18,7 +18,6 @@ Heads = dict[bytes, tuple[bytes, int]]  # by path: how a file begins, and its si
 
 
 def heads_in(directory: Path) -> Heads:
-    """The job must be still."""
     heads = {}
     for path, status in islice(walk(directory), MAX_FILES):
         with suppress(OSError):
@@ -49,7 +48,7 @@ def continued(saved: Heads, restored: Heads) -> tuple[bytes, ...]:
 
 
 def begun_again(earlier: Heads, saved: Heads, restored: Heads) -> tuple[bytes, ...]:
-    """The first two are of one instance, and the last is of the next, perhaps cut off mid-write."""
+    """The first two are of one start, and the last is of a later one, perhaps cut off mid-write."""
     return tuple(
         path
         for path, (head, size) in earlier.items()

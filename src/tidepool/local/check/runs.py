@@ -136,7 +136,9 @@ class Runner:
             saves, halfway = len(run.saves), (time.monotonic() + deadline) / 2
             async with self._tracking(store) as tracker, self._instance() as sandbox:
                 for wait in waits:
-                    await self._let_run(sandbox, min(time.monotonic() + wait, halfway))
+                    await self._let_run(sandbox, min(time.monotonic() + wait / 2, halfway))
+                    midway = await self._heads()
+                    await self._let_run(sandbox, min(time.monotonic() + wait / 2, halfway))
                     await self._save(sandbox, tracker, store, min(time.monotonic() + longest, halfway))
                 await self._let_run(sandbox, min(time.monotonic() + gap / 4, halfway))  # work to be lost
             is_over = run.outcome and (not run.outcome.is_success or len(run.saves) == saves)
@@ -149,7 +151,7 @@ class Runner:
         restored = await self._heads()
         run.continued = logs.continued(run.saves[-1].heads, restored)
         if len(run.saves) == 3:
-            run.begun_again = logs.begun_again(run.saves[1].heads, run.saves[2].heads, restored)
+            run.begun_again = logs.begun_again(midway, run.saves[2].heads, restored)
             run.has_tried_logs = run.exits > run.saves[2].exits
         return await self._finish()
 

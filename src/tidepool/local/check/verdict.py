@@ -257,7 +257,7 @@ def _doubt(plain: Run, resumed: Run, found: Comparison, spec: JobSpec) -> str:
         found.both_ended
         and printed[0]
         and len(set(printed)) == 1  # so an earlier stage may have printed all of that
-        and last.saved.exits >= COUNTED_EXITS
+        and (last.saved.exits >= COUNTED_EXITS or not plain.exits)
         and not _skipped_saved_work(plain, resumed)
     ):
         return "It printed nothing between its checkpoints, and may have started over. Print its progress."
