@@ -46,6 +46,7 @@ Jobs have no network, so the submitter retrieves inputs and stores outputs, and 
 | 731737 | Debian's | 23 | 5 and 2 | 124 |
 | 128542 | pyenv's | 40 | 7 and 4 | 176 |
 | 820073, on three shared cores | Debian's | 40 | 8 and 4 | 249 |
+| 753959, with the host's watch, on four cores that tests shared | pyenv's | 41 | 11 and 6 | 305 |
 
 The example also ran in a default container of Debian 12, from a venv of Debian 12's Python. In one of Debian 13 that venv finds no Snakemake, and the error says how to opt out.
 
