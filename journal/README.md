@@ -73,6 +73,7 @@ These are records of their time. [The manual](../README.md#the-manual) describes
 | | [measuring-0.5.0](measuring-0.5.0.md), [causes-of-the-misses](causes-of-the-misses.md), [figures-before-0.5.0](figures-before-0.5.0.md), [runs-up-to-0.3.0](runs-up-to-0.3.0.md) | The runs, floors and causes behind the manual's figures, and older versions' figures |
 | | [controller-memory](controller-memory.md) | Why a controller seemed to leak |
 | | [simulator-speed](simulator-speed.md), [the-hour](the-hour.md), [real-full-hosts](real-full-hosts.md) | A simulated week; 4,000 real agents; real hosts that lend every core |
+| | [teaching-week](teaching-week.md) | A week of timetables, reboots and accidents as the measure, and where its time goes |
 | | [simulated-costs](simulated-costs.md), [simulated-0.3.0](simulated-0.3.0.md) | What the simulator charges for a save, and what that found; its results without those charges |
 | | [dependencies](dependencies.md) | What etcd, SQLite, aiohttp and bubblewrap really promise |
 

@@ -82,7 +82,7 @@ The twin was meant to run in a few minutes, and a weekday of it takes about 20. 
 A profile found nothing cheap: four fifths of the time is the controller's and hosts' own cores, spread over hundreds of functions, and those are compiled already.
 The server's baseline searched every free slot again for each waiting job. It now remembers a failed search until room comes free, with the same results.
 
-At full size a core filled the pool at 4 to 9 minutes a simulated hour, and held 14,000 jobs in 620 MiB. No full week has finished yet.
+At full size a core filled the pool at 4 to 16 minutes a simulated hour, and held 17,000 jobs in 755 MiB. So a week should take over 45 core hours, and none has finished yet.
 
 ## Where the next changes go
 

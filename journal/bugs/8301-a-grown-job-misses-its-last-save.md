@@ -1,6 +1,6 @@
 # 8301: a job that has just grown misses its last save before a closing
 
-State: open.
+State: partly fixed.
 
 **Found by** tracing one failure of a script of [4406](4406-planned-stops-lose-work.md) on a busy machine. No log of that run was at hand, so this is its likely cause only.
 
@@ -18,4 +18,21 @@ In the last row a delta of 1 kB was followed by one of 52 MB, which began 30 s b
 Built, run and dropped: timing it by the job's `memory`. The last save then came so early that three tests failed, one with 583 s at risk where 100 are allowed.
 The expected failure still failed, as the small save now passed for the last. Hosts do not report a job's size between captures, and that was not built.
 
-**Test.** The expected failure is in `tests/site/test_site_open_bugs.py`. It passes if the save is made to begin 70 s before the closing.
+## The fix
+
+Two more saves come 60 and 30 s before the last. They show the job's new size, and if the last is late, little is lost.
+
+Given to every job, they did harm in a crowd, where they queued ahead of other jobs' last saves. So a job gets them only if its own estimate of the queue is under 30 s.
+Simulated on `small-target`, with no churn and the power cut on time. Cells are hours of work that were unsaved then, by seed.
+
+| | Two labs close, with 32 to 39 jobs that cannot leave | All 465 jobs' hosts restart |
+|---|---|---|
+| One last save | 10.8; 9.1; 6.1 | 120; 115 |
+| Three for every job | **13.8; 14.0; 7.7** | **142; 137** |
+| Three if the whole save takes under 30 s | 10.9; 9.1 | 121 |
+| Three if the queue takes under 30 s, as built | 10.8 | 117 |
+
+The third row was dropped, because a lone job with a save of 40 s then missed its closing behind its own draft.
+
+**What is left.** A job that grows from 20 s of its link to 120 still misses. That is the expected failure in `tests/site/test_site_open_bugs.py`.
+And a crowd loses much in any of these ways: the worst 5% of its jobs had over 85 minutes unsaved in most runs.

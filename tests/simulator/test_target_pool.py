@@ -47,14 +47,14 @@ def test_a_snapshot_resumes_only_on_its_own_cpu_class(policy):
     assert [job.cpu_class for job in pool.accounts.jobs] == before
 
 
-def heavy_jobs(daily_writes, link=600 << 20):
+def heavy_jobs(daily_writes, link=600 << 20, restarts=None):
     """Eight that each rewrite 1.5 GB, on eight hosts."""
     [campus] = TWIN.campuses
     labs = tuple(replace(lab, hosts=2, closes=None, link=link) for lab in campus.labs[2:])
     heavy = next(
         replace(kind, length=(9e4,), array=(1,)) for kind in TWIN.jobs if kind.name == "heavy-1431-1"
     )
-    campus = replace(campus, labs=labs, daily_writes=daily_writes)
+    campus = replace(campus, labs=labs, daily_writes=daily_writes, restarts=restarts)
     return new_pool(
         replace(TWIN, campuses=(campus,), load=Load(running=8), jobs=(heavy,)), 1, Tuning(), Costs()
     )
@@ -74,6 +74,14 @@ def test_saves_use_a_budget_for_writes_and_do_not_pass_it():
     before = sum(pool.accounts.writes.values())
     pool.run(1800 + 6 * 3600)
     assert 40e9 < (sum(pool.accounts.writes.values()) - before) * 4 / 8 < 80e9
+
+
+def test_jobs_that_crowd_a_link_are_each_saved_about_once_before_a_restart():
+    pool = heavy_jobs(1 << 30, link=100 << 20, restarts=3600)
+    pool.run(2400)
+    before = pool.accounts.saves
+    pool.run(3600)
+    assert 8 <= pool.accounts.saves - before < 12
 
 
 def test_a_draft_that_was_saved_after_a_loss_leaves_its_peers_memory(monkeypatch):

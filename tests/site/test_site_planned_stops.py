@@ -305,14 +305,24 @@ def test_a_new_controller_waits_as_long_for_a_paused_runner(pool):
     assert len(pool.starts(job)) == 2 and pool.status(job).epoch == 1
 
 
-def test_a_job_that_has_just_grown_is_saved_before_its_lab_closes():
+def saved_at_a_closing(before, after, grows_at, closes_at):
+    """Sizes are in MiB, of which its uplink carries one a second."""
     stores = [Desktop(f"store{n}", "south", f"south-{n}", architecture="none") for n in range(2)]
     north, south = CampusPlan("north", uplink=2 * MIB, daily_writes=10 * MIB), CampusPlan("south")
     pool = Pool((*grid("north", 1, 1), *stores), (north, south))
-    job = pool.saved_job(replace(LONG, size=MIB), checkpoint_every=None)
-    pool.run(90 - pool.clock.now)
-    pool.starts(job)[0].program = replace(LONG, size=48 * MIB, delta_size=48 * MIB)
-    closing = replace(north, labs=(LabPlan("north-a", closes_at=170),))
+    program = replace(LONG, size=before * MIB, delta_size=before * MIB)
+    job = pool.saved_job(program, grows_at, checkpoint_every=None)
+    pool.run(grows_at - pool.clock.now)
+    pool.starts(job)[0].program = replace(LONG, size=after * MIB, delta_size=after * MIB)
+    closing = replace(north, labs=(LabPlan("north-a", closes_at=closes_at),))
     pool.call(lambda core: core.members.apply_plans((closing, south)))
-    pool.run(80)
-    assert pool.oracle.records[job].saved.size == 48 * MIB
+    pool.run(closes_at - grows_at)
+    return pool.oracle.records[job].saved.size / MIB
+
+
+def test_a_job_that_has_just_grown_is_saved_before_its_lab_closes():
+    assert saved_at_a_closing(1, 48, 90, 170) == 48
+
+
+def test_a_job_whose_saves_are_slow_is_saved_before_its_lab_closes():
+    assert saved_at_a_closing(40, 41, 300, 600) == 41
