@@ -28,8 +28,8 @@ and that release gave the same answer. No line is destroyed. Snapshots cannot he
 
 ## The fix
 
-Every refill races with the script, so nothing is refilled any more, and the imitation of `tee` is gone too. The listed logs are copied once, before the command starts. At the end each must still begin with its copy.
+Every refill races with the script, so nothing is refilled any more. The small `tee` stays, as it races with nothing: without it the stored pool of 0.4.0 failed its jobs. The listed logs are copied once, before the command starts. At the end each must still begin with its copy.
 Otherwise the job fails, with its results, and the lines are in `.tidepool-earlier-lines`. A log of a kind that 0.4.0 itself let each start replace fails nothing.
 So a script that has looked at an emptied log cannot succeed, whether it then removes the log, adds to it or leaves it. The copies have the format of 0.5, so a snapshot that holds some still ends rightly.
 
-The price is that `prog | tee log` and a finished stage's `>log` now fail aloud, where 0.5 mended them. Refusing all such checkpoints was tried first, and dropped: stored data must open.
+The price is that a finished stage's `>log` now fails aloud, where 0.5 mended it. Refusing all such checkpoints was tried first, and dropped: stored data must open.

@@ -40,12 +40,25 @@ async def test_a_job_that_adds_to_its_log_succeeds_and_never_sees_the_list(resum
 
 
 @pytest.mark.parametrize(
+    ("listed", "script", "log"),
+    [
+        ("/work/log", f"(echo a; {MOVE}; echo b) | tee log", b"old\na\nb\n"),
+        ("cut 2 /work/log", f"true | tee log; {MOVE}; echo a | tee log", b"old\na\n"),
+        ("finished 1 /work/log", f"true | tee log; test -s log || exit; {MOVE}", b"old\n"),
+    ],
+)
+async def test_tee_continues_a_listed_log_as_in_that_release(resumed, listed, script, log):
+    result = await resumed(listed, script)
+    assert (result.outcome, result.files) == (SUCCESS, {"log": log})
+
+
+@pytest.mark.parametrize(
     ("kind", "script", "code"),
     [
         ("own", "echo new >log", 0),
         ("again", "echo new | tee log", 0),
-        ("cut", "echo new | tee log", 1),
-        ("finished", "true | tee log", 1),
+        ("finished", "echo new | tee log", 0),
+        ("finished", "true | /usr/bin/tee log", 1),
         ("appended", "echo new >log", 1),
         ("seen", "true >log; stat -c%s log", 1),
         ("seen", "true >log; wc -l <log; rm log", 1),

@@ -4,6 +4,7 @@ That release put their lines back. Here they are copied out of the job's sight, 
 each log still begins with its copy. See journal/bugs/2555-old-log-is-read-before-it-is-refilled.md.
 """
 
+import dataclasses
 import os
 import re
 import shutil
@@ -11,13 +12,19 @@ from contextlib import suppress
 from pathlib import Path
 from typing import IO, NamedTuple
 
+from msgspec.structs import replace
+
 from tidepool.checkpoint.tree import remove_tree
+from tidepool.drivers.interface import Launch
+from tidepool.drivers.sandbox import bubblewrap, own_files
 from tidepool.drivers.sandbox.folders import open_under, unnoticed, walk
+from tidepool.drivers.sandbox.software_links import lay_links
 from tidepool.model.job import Cause, Outcome
-from tidepool.model.job_paths import WORK
+from tidepool.model.job_paths import TMP, WORK
 
 LIST, EARLIER = ".tidepool-tee", ".tidepool-earlier-lines"  # as 0.4.0 left them in /work
 FOLDER, HEAD = "old-logs", ".head"  # of the state, and of a copy that is cut short. Snapshots depend on them.
+TEE_FOLDER = ".tidepool-logs"  # in /tmp, so that snapshots carry it
 MOST_BYTES, MOST_LIST_BYTES = 256 << 20, 16 << 20
 HEAD_BYTES = 4096  # all that is kept of a log for which there is no room
 PIECE_BYTES = 1 << 20
@@ -31,28 +38,46 @@ class _Log(NamedTuple):
     copy: str  # its name in FOLDER, unless that ends with HEAD
 
 
+def adopt(launch: Launch) -> Launch:
+    """Before each instance. It blocks. A job with such a list gets a `tee` that continues its logs."""
+    logs, folder = OldLogs(launch.directory), launch.directory / "tmp" / TEE_FOLDER
+    is_of_files = (launch.checkpoint or launch.spec.resume) and os.listdir(launch.directory) == ["work"]
+    if is_of_files and logs.copy(launch.limits.disk):
+        folder.mkdir(parents=True)
+        (folder / "tee").write_bytes(own_files.read("tidepool.drivers.snapshot", "old_tee.sh"))
+        (folder / "tee").chmod(0o755)
+        lines = (f"{log.kind or 'cut'} {WORK}/{log.path}\n" for log in logs.listed())
+        (folder / ".list").write_bytes(os.fsencode("".join(lines)))
+        lay_links(launch.spec.software_links, folder.parent, TMP)
+    if not os.path.lexists(launch.directory / FOLDER):
+        return launch
+    path = f"{TMP}/{TEE_FOLDER}:{bubblewrap.environment(launch)['PATH']}"
+    return dataclasses.replace(launch, spec=replace(launch.spec, env={"PATH": path} | launch.spec.env))
+
+
 class OldLogs:
     """Its methods block."""
 
     def __init__(self, state: Path) -> None:
         self._work, self._folder = state / "work", state / FOLDER
 
-    def copy(self, disk: int) -> None:
-        """Before the command starts from a checkpoint of files. Those of later releases need nothing."""
+    def copy(self, disk: int) -> bool:
+        """Before the command starts from a checkpoint of files. False if it has no list."""
         if not (names := [name for name in (LIST, EARLIER) if _has_file(self._work, name)]):
-            return
+            return False
         self._folder.mkdir()
         with unnoticed(self._work):
             for name in names:
                 (self._work / name).rename(self._folder / name)
         room = min(MOST_BYTES, (disk - sum(file.st_blocks * 512 for _, file in walk(self._work))) // 2)
-        for log in self._listed():
+        for log in self.listed():
             if _has_file(self._work, log.path):
                 with open_under(self._work, log.path) as file:
                     fits = os.fstat(file.fileno()).st_size <= max(room, HEAD_BYTES)
                     with (self._folder / (log.copy if fits else log.copy + HEAD)).open("xb") as copy:
                         shutil.copyfileobj(file, copy) if fits else copy.write(file.read(HEAD_BYTES))
                         room -= copy.tell()
+        return True
 
     def judge(self, end: Outcome, success_codes: tuple[int, ...]) -> Outcome:
         """At the job's end. The lines that its logs lack go into EARLIER, among its results."""
@@ -64,11 +89,9 @@ class OldLogs:
         with (gathered / EARLIER).open("xb") as earlier:
             with suppress(FileNotFoundError), open_under(self._folder, EARLIER) as file:
                 shutil.copyfileobj(file, earlier)
-            for log in self._listed():
+            for log in self.listed():
                 for name in (log.copy, log.copy + HEAD):
-                    if self._gather(log, name, earlier) and (
-                        name != log.copy or log.kind not in _WRITTEN_AFRESH
-                    ):
+                    if self._gather(log, name, earlier) and (name != log.copy or not self._is_redone(log)):
                         spoilt = spoilt or log.path
         if (gathered / EARLIER).stat().st_size:
             with unnoticed(self._work):
@@ -79,6 +102,13 @@ class OldLogs:
             return end
         detail = f"starting again from a checkpoint of 0.4.0 lost the lines of {spoilt[-60:]!r}"
         return Outcome(Cause.EXITED, 1, f"{detail}. See {EARLIER} among its results")
+
+    def _is_redone(self, log: _Log) -> bool:
+        """Our `tee` empties the log of a finished stage only if that stage prints again."""
+        if log.kind == "finished" and _has_file(self._work, log.path):
+            with open_under(self._work, log.path) as file:
+                return bool(file.read(1))
+        return log.kind in _WRITTEN_AFRESH
 
     def _gather(self, log: _Log, name: str, earlier: IO[bytes]) -> bool:
         """Whether the log lacks the lines of that copy."""
@@ -96,7 +126,7 @@ class OldLogs:
             shutil.copyfileobj(copy, earlier)
         return True
 
-    def _listed(self) -> list[_Log]:
+    def listed(self) -> list[_Log]:
         text = ""
         with suppress(FileNotFoundError), open_under(self._folder, LIST) as file:
             text = os.fsdecode(file.read(MOST_LIST_BYTES))

@@ -7,7 +7,7 @@ from contextlib import AbstractAsyncContextManager, nullcontext
 from pathlib import Path
 
 from tidepool.drivers.interface import Launch, Sandbox
-from tidepool.drivers.snapshot import proof
+from tidepool.drivers.snapshot import old_logs, proof
 from tidepool.drivers.snapshot.platform import has_been_upgraded, this_platform
 from tidepool.drivers.snapshot.sandbox import SnapshotSandbox
 from tidepool.drivers.snapshot.watched_sandbox import WatchedSandbox
@@ -40,6 +40,7 @@ class SnapshotRuntime:
         """Any restore is over when this returns. Cancelling it ends the restore, and leaves nothing."""
         if has_been_upgraded():  # the job was sent here for the release that the host offered
             raise TidepoolError(Code.UNFIT_MACHINE, "The host's OS release has just changed.")
+        launch = await asyncio.to_thread(old_logs.adopt, launch)
         kind = WatchedSandbox if launch.spec.unsent else SnapshotSandbox
         sandbox = kind(shutil.which("bwrap") or "/usr/bin/bwrap", launch, this_platform())
         try:

@@ -211,8 +211,7 @@ class SnapshotSandbox(Life[SnapshotRun]):
 
     def _set_up(self) -> None:
         launch = self._launch
-        if (launch.checkpoint or launch.spec.resume) and os.listdir(launch.directory) == ["work"]:
-            OldLogs(launch.directory).copy(launch.limits.disk)  # it is a checkpoint of files
+        if (launch.checkpoint or launch.spec.resume) and not os.path.lexists(self._image):
             self._logs.adopt()
         try:
             made = plan.make_folders(self._launch.directory)
