@@ -64,6 +64,7 @@ class InstanceReport(Struct, frozen=True):
     cramped_captures: int = 0  # snapshots that found no room. A host of 0.5.0 counts none.
     awaited: str = ""  # names the processes that have outlived its command
     grown: Resources | None = None  # what its host has raised its limits to, until its record has that
+    stays_stopped: bool = False  # at a limit, until it is saved or its record says that it has no holders
 
 
 class Holding(Message, frozen=True):

@@ -5,7 +5,7 @@ from operator import attrgetter
 
 from msgspec.structs import replace
 
-from tidepool.model.host_messages import Ask, Holding, News, Phase
+from tidepool.model.host_messages import Ask, Holding, InstanceReport, News, Phase
 from tidepool.model.job import FINAL_STATES, Cause, JobRecord, JobState
 from tidepool.model.reasons import NO_HOLDERS
 from tidepool.model.site_messages import JobNews
@@ -84,6 +84,7 @@ class Records:
         behind = not (host.local or instance)
         if instance and record.runner and instance.ticket == record.runner.ticket:
             behind |= instance.phase is Phase.READY
+            behind |= instance.stays_stopped and record.reason_code in NO_HOLDERS
             if instance.phase in (Phase.FINISHING, Phase.ENDED):
                 job.run.ran_at_most = instance.ran_seconds
             age = instance.ran_seconds + instance.stopped_seconds
@@ -192,14 +193,14 @@ class Records:
                 state.forward(host, holding)
 
 
-def _for_runners(record: JobRecord) -> object:
-    return record.needs, record.time_limit, record.reason_code in NO_HOLDERS
+def _for_runner(record: JobRecord, instance: InstanceReport) -> object:
+    return record.needs, record.time_limit, instance.stays_stopped and record.reason_code in NO_HOLDERS
 
 
 def _concerns(holding: Holding, old: JobRecord, new: JobRecord) -> bool:
     if new.state in FINAL_STATES and (new.is_settled or old.state is not new.state):
         return True
-    if holding.instance and _for_runners(old) != _for_runners(new):
+    if holding.instance and _for_runner(old, holding.instance) != _for_runner(new, holding.instance):
         return True
     kept = (*holding.copies, *holding.in_memory)
     if _for_hosts(old) != _for_hosts(new):
