@@ -76,6 +76,9 @@ The whole days, all at weekends, lost 8.2 to 10.2%.
 Jobs of 8 GB lose 6.9% on the abrupt target pool, and 8.1% on the mixed one.
 Under a backlog the server loses 13.7% over a day, with a goodput of 93%. Tidepool's runs covered only six night hours each, before the reboot: 7.9%, nearly all for room, and 93%.
 
+**At full size** only the server has a figure so far: 5.8% over the first 38 hours of seed 61207, with 2.06 points redone and 2.71 for room. That is near its twin's.
+But there the lab of 300 took 231 jobs, and the median one found no room until the power came back. The twin does not show that.
+
 ## The simulator's speed
 
 The twin was meant to run in a few minutes, and a weekday of it takes about 20. A smaller one would have labs of two or three hosts.

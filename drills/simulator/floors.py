@@ -36,6 +36,7 @@ def main(variants: tuple[str, ...], cost: tuple[str, ...]) -> None:
 
 
 def floors(scenario: Scenario, costs: Costs) -> tuple[float, float, float]:
+    """Infinite where no plan keeps within a budget."""
     jobs, hosts = scenario.load.running, sum(lab.hosts for lab in scenario.labs)
     total, hazard = sum(kind.share for kind in scenario.jobs), hazard_of(scenario)
     plans = [(kind.share / total, _plans(scenario, kind, costs)) for kind in scenario.jobs]
@@ -56,7 +57,8 @@ def floors(scenario: Scenario, costs: Costs) -> tuple[float, float, float]:
         ]
     )
     lost, fits = found[:, 0], found[:, 1] <= links
-    return lost.min(), lost[fits].min(), lost[fits & (found[:, 2] <= disks)].min()
+    is_sparing = fits & (found[:, 2] <= disks)
+    return lost.min(), lost[fits].min(initial=np.inf), lost[is_sparing].min(initial=np.inf)
 
 
 def _plans(scenario: Scenario, kind: JobClass, costs: Costs) -> Floats:
