@@ -54,9 +54,19 @@ The job is not let go after that capture, and is killed once the capture is seal
 
 An array of 30 such jobs ran with `max_running = 5`, under 110 random edits and nine kills of hosts, the controller and the leader. All gave the right output, and at most five were ever under way. The 14 instances that ended at a limit repeated nothing.
 
+| A cgroup's limit | Why not, or why |
+|---|---|
+| A sixteenth above the job's, as in 0.5.1 | Sampling has no time to save it. |
+| Half as much again, or `max_memory` | Built first. Several jobs could take more than was lent together, and one large allocation still lost the work since the last save. |
+| `memory.high` | It would stall for good a job whose memory sampling cannot see. |
+| Only the memory that no job has reserved | A full host has none, though most jobs use far less than they ask for. |
+| **What the other jobs are not using, under one limit for them all** | The sum is as in 0.5.1, and the job that is too large meets its own limit first. What only the kernel sees now counts at a sample. |
+
+None of these was tried against a real cgroup, only against a made-up tree.
+
 What users and owners lose:
 
-- A cgroup's limit was a sixteenth above the job's, which leaves sampling no time to save it. It is now half as much again, or `max_memory`, within what the host lends. Several jobs can therefore take more than that together, until the next sample. `memory.high` would slow a job instead, but would also stall for good one whose memory sampling cannot see. None of this was tried against a real cgroup.
+- With cgroups, a job that has borrowed memory can cost a neighbour its unsaved work, if that one grows in the seconds before the borrower is saved. The kernel then kills the largest, which is restored and uses no retry.
 - A hold for a limit comes later, by the time that the save takes.
 - A small job whose directory is in memory keeps room there for its whole `disk`, so it may move for memory that is set aside and unused.
 

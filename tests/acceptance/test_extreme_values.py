@@ -38,6 +38,7 @@ EXTREMES = {
     "runtime": ["vm"],
     "restart_files": [("*",), tuple(f"{number}.*" for number in range(limits.MAX_RESTART_GLOBS))],
     "checkpoint": ["exit", "files", "snapshot", ""],
+    "leftovers": ["kill", ""],
     "success_codes": [(255,), tuple(range(85)), (-1,), (1 << 70,)],
     "after": [("1",), ("0",), ("9" * 100,), ("1.0", "1", "1")],
     "workdir": ["/", "/tmp/a b/\\", "/work/x", "/usr/x", "/" + "a/" * 500 + "a", "/dev/shm/x"],

@@ -7,6 +7,7 @@ import pytest
 from tidepool import process_tree
 from tidepool.drivers.sandbox import cgroups
 from tidepool.model.job import Cause
+from tidepool.model.spec import Resources
 
 MIB = 1 << 20
 
@@ -66,3 +67,35 @@ async def test_a_job_starts_in_its_cgroup_which_says_whose_memory_ran_out(jobs, 
     (cgroup / "next").write_text(f"max 9\noom {at_own_limit}\noom_kill 1\n")
     (cgroup / "next").replace(cgroup / "memory.events")
     assert (await job.finish()).cause is cause
+
+
+def test_a_job_borrows_only_the_lent_memory_that_the_others_leave(jobs):
+    def take(**sizes):
+        for path, size in (
+            (large.path, sizes["large"]),
+            (small.path, sizes["small"]),
+            (jobs, sum(sizes.values())),
+        ):
+            (path / "memory.stat").write_text(f"anon {size * MIB}\nfile {1 << 40}\n")
+        small.resize(160 * MIB)
+
+    def limit(path):
+        return int((path / "memory.max").read_text()) // MIB
+
+    large, small = (cgroups.JobCgroup(jobs, Resources(size * MIB), 4096 * MIB) for size in (3200, 160))
+    large.make()
+    small.make()
+    take(large=1000, small=100)
+    assert (limit(small.path), limit(jobs)) == (3096 + 74, 4096 + 74 + 264)
+    take(large=3000, small=100)
+    assert limit(small.path) + 3000 < limit(jobs)  # so the kernel's victim is the one that is too large
+    take(large=3200, small=1000)
+    assert (limit(small.path), limit(jobs)) == (1000 + 74, 4096 + 74 + 264)  # it lives to be saved
+
+
+async def test_memory_that_only_the_kernel_sees_counts(jobs, start):
+    job = await start("printf x >&$TIDEPOOL_FD; read _ <&$TIDEPOOL_FD; sleep 60", memory=160 * MIB)
+    await job.reach_safe_point()
+    (cgroup,) = (path for path in jobs.iterdir() if path.is_dir())
+    (cgroup / "memory.stat").write_text(f"shmem {1000 * MIB}\n")
+    assert (await job.finish()).cause is Cause.MEMORY_LIMIT

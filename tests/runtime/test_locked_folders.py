@@ -8,7 +8,7 @@ import pytest
 from tidepool.drivers.interface import Gauge, Use
 from tidepool.drivers.sandbox.guards import usage
 from tidepool.model.job import Cause
-from tidepool.model.spec import Resources
+from tidepool.model.spec import JobSpec, Resources
 
 COMPLAINTS = ["/usr/bin/find: '/work/locked': Permission denied", "bwrap: setting up uid map: No space"]
 
@@ -26,6 +26,7 @@ def test_a_running_job_whose_disk_cannot_be_measured_is_held(tmp_path, monkeypat
     launch = SimpleNamespace(
         use=Use(), memory_room=0, mounted_excess=0, disk_used=Gauge(), limits=Resources(), **paths
     )
+    launch.spec = JobSpec(("true",))
     verdict = usage.check_disk(str(bwrap), launch, [os.getpid()])
     assert verdict and verdict.cause is Cause.DISK_LIMIT and "readable" in verdict.detail
     assert usage.check_disk(str(bwrap), launch, []) is None  # one that has ended keeps its results

@@ -86,7 +86,7 @@ class Launch:
     memory_room: int = 0  # if the directory is in memory, the most that it and the job may take together
     # Asked on any thread when it has passed its memory or disk. If so, it runs on, and the agent sees to it.
     is_spared: Callable[[Outcome], bool] = lambda outcome: False
-    leeway: int = 0  # the memory beyond its limit that a cgroup leaves it, so that it can be spared
+    lent_memory: int = 0  # by the whole host. A cgroup lets it borrow from that, so that it can be spared.
     gives_way: bool = True  # it runs at the lowest priority, as a guest on someone's machine must
     may_print: Callable[[], bool] = lambda: True  # asked on any thread. If not, its pipes fill and it waits.
     on_last_work: Callable[[], object] = int  # the command has ended, or what it left has worked since

@@ -2,20 +2,19 @@
 
     the delegated cgroup
         agent/   the agent, since a cgroup that shares out resources may hold no process itself
-        jobs/    has the CPU only when the agent does not want it
+        jobs/    has the CPU only when the agent does not want it, and the memory that the owner lends
             */   one for each sandbox
 
-Sampling still judges a job's memory, so that it passes or fails alike on every host. The kernel's limit lies
-higher, so that a job can be saved first, and stops what sampling is too slow for or cannot see.
+Sampling still judges a job's memory, so that it passes or fails alike on every host. So that a job can be
+saved first, the kernel lets it have whatever lent memory the other jobs are not using.
 """
 
 import logging
 import os
 import secrets
+import threading
 from contextlib import suppress
 from pathlib import Path
-
-from msgspec.structs import replace
 
 from tidepool.drivers.sandbox.bubblewrap import MAX_PROCESSES
 from tidepool.model.job import Cause, Outcome
@@ -30,6 +29,11 @@ PERIOD_MICROSECONDS = 100_000
 HEADROOM_BYTES = 64 << 20  # for the sandbox's init, the program's text and the kernel's own tables
 HEADROOM_FRACTION = 16
 HEADROOM_TASKS = 32 + 2 * MAX_PROCESSES  # for the engine, beyond the job's own RLIMIT_NPROC
+# The lines of memory.stat that the kernel cannot take back.
+_KEPT = ("anon", "shmem", "sock", "kernel_stack", "pagetables", "slab_unreclaimable")
+
+_made: set["JobCgroup"] = set()
+_limiting = threading.Lock()  # guards `_made`, and the limit that they share
 
 
 def claim() -> bool:
@@ -73,37 +77,57 @@ def has_controllers(cgroup: Path) -> bool:
 
 
 class JobCgroup:
-    def __init__(self, jobs: Path, limits: Resources) -> None:
+    def __init__(self, jobs: Path, limits: Resources, lent: int) -> None:
         self.path = jobs / secrets.token_hex(8)
-        self._limits = limits
+        self._cores, self._lent = limits.cores, lent
+        self._own = self._allowed = limits.memory  # its limit, and that with what the others leave
+        self._engines = 0
 
     @property
-    def _most_bytes(self) -> int:
-        return self._limits.memory + self._limits.memory // HEADROOM_FRACTION + HEADROOM_BYTES
+    def _headroom(self) -> int:
+        return self._own // HEADROOM_FRACTION + HEADROOM_BYTES + self._engines
 
     def make(self) -> None:
         self.path.mkdir()
         settings = {
-            "memory.max": self._most_bytes,
             "memory.oom.group": 1,  # or the rest of the job might finish without the process that was killed
             "pids.max": MAX_PROCESSES + HEADROOM_TASKS,
-            "cpu.max": f"{self._limits.cores * PERIOD_MICROSECONDS} {PERIOD_MICROSECONDS}",
+            "cpu.max": f"{self._cores * PERIOD_MICROSECONDS} {PERIOD_MICROSECONDS}",
         }
         if (self.path / "memory.swap.max").exists():
             settings["memory.swap.max"] = 0
         for name, value in settings.items():
             (self.path / name).write_text(str(value))
+        with _limiting:
+            _made.add(self)
+        self.resize(self._own)
 
     def resize(self, memory: int) -> None:
-        """It only grows. A lower limit would kill the job before sampling could have it saved."""
-        if memory > self._limits.memory:
-            self._limits = replace(self._limits, memory=memory)
-            self.allow_more(0)
+        """A job that is too large thus meets its own limit first, and the kernel kills no other for it.
+
+        The limit never falls below what the job has, or the kernel would kill it before it could be saved.
+        """
+        has = _kept_bytes(self.path)
+        spare = self._lent - max(_kept_bytes(self.path.parent) - has, 0)
+        self._own, self._allowed = memory, max(memory, spare, min(has, self._allowed))
+        self._set_limits()
 
     def allow_more(self, size: int) -> None:
         """Bytes that are not the job's, until the next call."""
-        with suppress(FileNotFoundError):  # the sandbox has ended
-            (self.path / "memory.max").write_text(str(self._most_bytes + size))
+        self._engines = size
+        self._set_limits()
+
+    def excess(self) -> int:
+        """The bytes that the kernel counts beyond its limit, including those that sampling cannot see."""
+        return max(_kept_bytes(self.path) - self._own - self._headroom, 0)
+
+    def _set_limits(self) -> None:
+        with _limiting, suppress(FileNotFoundError):  # the sandbox has ended
+            all_jobs = [each for each in _made if each.path.parent == self.path.parent]
+            lent = max((each._lent for each in all_jobs), default=self._lent)
+            together = max(lent, sum(x._own for x in all_jobs)) + sum(x._headroom for x in all_jobs)
+            (self.path.parent / "memory.max").write_text(str(together))
+            (self.path / "memory.max").write_text(str(self._allowed + self._headroom))
 
     def take(self, pid: int) -> None:
         with suppress(ProcessLookupError):
@@ -116,16 +140,25 @@ class JobCgroup:
             return None
         if counts["oom"] == "0":
             return Outcome(Cause.LOST, detail="the host ran out of memory")
-        detail = f"the kernel stopped it at {self._most_bytes >> 20} MB"
+        detail = f"the kernel stopped it at {(self._allowed + self._headroom) >> 20} MB"
         return Outcome(Cause.MEMORY_LIMIT, detail=detail)
 
     def remove(self) -> None:
+        with _limiting:
+            _made.discard(self)
         try:
             self.path.rmdir()
         except FileNotFoundError:
             pass
         except OSError as error:
             log.warning("Cannot remove the cgroup %s: %s", self.path, error)
+
+
+def _kept_bytes(cgroup: Path) -> int:
+    with suppress(FileNotFoundError):  # the sandbox has ended
+        lines = map(str.split, (cgroup / "memory.stat").read_text().splitlines())
+        return sum(int(size) for name, size in lines if name in _KEPT)
+    return 0
 
 
 def _own() -> Path:

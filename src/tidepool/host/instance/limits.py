@@ -11,8 +11,6 @@ from tidepool.host.instance.workplace import Workplace
 from tidepool.model.job import Outcome
 from tidepool.model.spec import Resources
 
-LEEWAY = 0.5  # of its memory, which a job may take beyond it until sampling notices and it is saved
-
 
 class Limits:
     def __init__(self, place: Workplace) -> None:
@@ -33,7 +31,7 @@ class Limits:
             return True
 
         self._launch, launch.is_spared = launch, is_spared
-        self._set_leeway(launch)
+        launch.lent_memory = self.lent_memory
 
     def resize(self, needs: Resources, memory_room: int) -> None:
         place = self._place
@@ -41,10 +39,3 @@ class Limits:
         place.memory_room = place.memory_room and memory_room
         if launch := self._launch:
             launch.limits, launch.memory_room = needs, place.memory_room
-            self._set_leeway(launch)
-
-    def _set_leeway(self, launch: Launch) -> None:
-        """No job may take more than the whole host lends."""
-        memory = launch.limits.memory
-        wanted = max(int(LEEWAY * memory), (launch.spec.max_memory or 0) - memory)
-        launch.leeway = max(min(wanted, self.lent_memory - max(memory, launch.memory_room)), 0)

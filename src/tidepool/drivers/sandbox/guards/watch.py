@@ -21,6 +21,7 @@ MAPPING_SECONDS = 60.0  # after that, its writes tell enough
 SEARCH_SECONDS = 300.0  # for a killer, among all the host's processes
 LEAST_SLEEP_SECONDS = 0.1
 NOTICEABLE_BYTES = 32 << 20
+UNSEEN_SHARE = 0.5  # of its limit. The kernel's count also has the tables of a job with many processes.
 # The kernel freezes every thread for it, which cuts blocked writes short.
 SUSPENDED = Outcome(Cause.LOST, detail="the host was suspended")
 FROZEN = Outcome(Cause.LOST, detail="the host froze it, which may have cut a system call short")
@@ -28,7 +29,7 @@ DISK_ERROR = Outcome(Cause.LOST, detail="the host's disk refused a read or a wri
 
 
 def memory_for_cgroup(launch: Launch) -> int:
-    return max(launch.limits.memory, launch.memory_room) + launch.leeway
+    return max(launch.limits.memory, launch.memory_room)
 
 
 class Watch:
@@ -63,7 +64,7 @@ class Watch:
         if (verdict := usage.check_memory(pids, launch)) and launch.memory_room:
             self._next_disk_check = 0.0  # the excess may be a mapped file that has grown
             verdict = self._check_disk(pids) or usage.check_memory(pids, launch)
-        verdicts = verdict, self._check_disk(pids)
+        verdicts = verdict or self._check_unseen_memory(pids), self._check_disk(pids)
         usage.note_peaks(pids, launch)
         verdict = next((x for x in verdicts if x and not (x.used and launch.is_spared(x))), None)
         usage.note_cpu(pids, launch.use)
@@ -85,6 +86,18 @@ class Watch:
             return self._cgroup.check()
         # The kernel does not tell an ordinary user whom it killed, so any kill near the job counts.
         return host_memory.OUT_OF_MEMORY if host_memory.kernel_kills() > self._kernel_kills else None
+
+    def _check_unseen_memory(self, pids: list[int]) -> Outcome | None:
+        """Only a cgroup counts the likes of a memory file that no process maps."""
+        limit = self._launch.limits.memory
+        if not self._cgroup or (excess := self._cgroup.excess()) <= limit * UNSEEN_SHARE:
+            return None
+        if self._launch.memory_room:
+            self._next_disk_check = 0.0  # the excess may be its files
+            if verdict := self._check_disk(pids):
+                return verdict
+        detail = f"used {(limit + excess) >> 20} MB of memory, over its limit of {limit >> 20} MB"
+        return Outcome(Cause.MEMORY_LIMIT, detail=detail, used=limit + excess)
 
     def _set_gap(self) -> Outcome | None:
         """Short enough that the job is found over its limit before the host runs out, or a killer acts."""
