@@ -24,9 +24,9 @@ Whether a host can answer is a field of its `Offer`, and not one of its `feature
 | `tail --all` of 51 MB | 6.6 s (6.8) | 6.4 s (6.9) | It is the user's ration of 8 MB a second |
 | The leader's CPU, with 200 who follow one file | 27% | 17%, and 20% with 500 | It tells each when to come back, by how many are waiting |
 
-The leader took 2.5% when idle, and 70% for 200 clients that asked as `logs --live -f` does. Sharing questions spares the host, which took 1 to 2%. It does not spare the leader, whose cost is the HTTP request. Hence the pacing.
+The leader took 2.5% when idle, and 70% for 200 clients that asked as `logs --live -f` does. Sharing questions spares the host, which took 1 to 2%. It does not spare the leader, whose cost is the HTTP request. Hence the pacing, which `logs --live -f` now shares.
 
-A rate needs two samples. At first `status` took both, 0.25 s apart, which is all of its target. It now uses the last check of the job's limits as the first, if that is 0.2 to 7 s old, and otherwise waits 0.2 s (0.20 s, and 0.48 at worst). Sampling unasked would have cost every idle agent.
+A rate needs two samples. At first `status` took both, 0.25 s apart, which is all of its target. Using the last check of the job's limits as the first, if that was 0.2 to 7 s old, gave 0.20 s, and 0.48 at worst, since checks can be 10 s apart. It now uses either of the last two checks, up to 10 s old, and the leader keeps such an answer for less long. Sampling unasked would have cost every idle agent.
 
 ## Hostile files
 

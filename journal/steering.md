@@ -80,6 +80,8 @@ Users cannot name an address, or any user could make a broker post to the campus
 
 With three brokers, and both servers refusing until the leader was killed, the mail came 1.3 s after the kill. A thousand jobs, cancelled one by one over a minute, gave a thousand mails and a thousand posts.
 
+A job that asks for messages which the pool cannot send is refused. That broke converted files, which had run under 0.5.1 without their mail. Having `convert` ask the pool would make its output depend on where it ran, so it adds `notify_optional`, and `submit` warns.
+
 ## Older nodes
 
 `priority`, `max_running` and `notify` never leave the broker, so they work with hosts and controllers of 0.5.1. The two maximums go only to hosts that offer them. An edit of a running job's limits is refused on a host that would ignore it.

@@ -28,6 +28,7 @@ EXTREMES = {
     "priority": [-limits.MAX_PRIORITY, limits.MAX_PRIORITY, 1 << 70],
     "max_running": [0, 1, limits.MAX_ARRAY],
     "notify": [("end", "held") * 1_000, ("",)],
+    "notify_optional": [True],
     "labels": [("x" * 63,)],
     "architecture": ["x" * 63],
     "campuses": [("campus1",), ("campus1",) * 1_000, ("x" * 63,), ("",)],

@@ -49,6 +49,25 @@ def test_every_key_of_a_job_file_is_a_flag(run):
     assert unlisted == ["checkpoint_signal", "restart_files"]  # which are accepted, and ignored
 
 
+def test_a_converted_file_that_asks_for_mail_runs_in_a_pool_without_any(run, ada, tmp_path):
+    (tmp_path / "job.sh").write_text("#!/bin/sh\n#SBATCH --mail-type=END\ntrue\n")
+    (tmp_path / "job.toml").write_text(run("convert", "job.sh").stdout)
+    submitted = run("submit", "job.toml")
+    assert "will send none" in submitted.stderr and "end" in ada.spec(submitted.stdout.strip()).notify
+    assert "cannot send" in run("submit", "--notify", "end", "--", "true", exits=1).stderr
+
+
+def test_workdir_is_a_key_and_a_flag(run, submit, ada, tmp_path):
+    (tmp_path / "job.toml").write_text('workdir = "/home/ada/fit"')
+    assert ada.spec(submit("job.toml")).workdir == "/home/ada/fit"
+    assert "needs /usr" in run("submit", "--workdir", "/usr/x", "--", "true", exits=1).stderr
+
+
+def test_a_crowd_that_follows_output_is_told_to_ask_less_often(submit, ada):
+    job = submit()
+    assert max(ada.tail(job).ask_again_in for _ in range(300)) > 0.5
+
+
 def test_flags_win_over_the_job_file(submit, ada, tmp_path):
     (tmp_path / "job.toml").write_text('command = ["false"]\nmemory = "1GB"\ndisk = "1GB"')
     spec = ada.spec(submit("job.toml", "--memory", "3 gb", "-e", "A=b=c", "--labels", "x,y"))

@@ -8,10 +8,13 @@ import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 from itertools import chain
+from pathlib import Path
 
 import pytest
 
 from tidepool.client import Client, JobSpec, TidepoolError
+from tidepool.drivers.interface import Use
+from tidepool.host.inspection.processes import Meter
 
 HOSTILE = r"""
 mkdir -p run/1 many; printf 'a\nb\nc\n' >run/1/log; ln -s run/1 latest; ln -s /work/latest/log absolute
@@ -61,13 +64,20 @@ def test_status_and_ps_show_what_a_job_does(run, job):
     assert "  sleep 600" in run("ps", job).stdout
 
 
+@pytest.mark.parametrize("ages", [(0.01, 2.0), (8.0, 18.0)])
+def test_a_status_waits_for_no_sample_whenever_the_limits_were_checked(ages):
+    use = Use(cpu_notes=tuple((time.monotonic() - age, 0.0) for age in ages))
+    use.pids = lambda: pytest.fail("It took a sample")
+    assert Meter().begin(use, totals_only=True) == 0
+
+
 def test_files_are_listed_and_read_as_the_job_sees_them(run, client, job):
     listing = run("ls", job).stdout
     assert all(text in listing for text in ("latest -> run/1\n", "pipe|\n", "many/\n", f"{ODD}\n"))
     assert [each.name for each in client.ls(job, "many")] == [f"{n:04}" for n in range(1, 5001)]
     for path in ("latest/log", "absolute", "/tmp/../work/run/./1/log"):
         assert run("tail", job, path, "-n", "2").stdout == "b\nc\n"
-    assert list(client.tail_file(job, "/tmp/spare")) == [b"spare\n"]
+    assert list(client.tail_file(job, Path("/tmp/spare"))) == [b"spare\n"]
     for name in (ODD, "odd\n\x1b[2J\udcff"):
         assert list(client.tail_file(job, name)) == [b"red \x1b[31mtext\x1b]0;title\x07\n"]
     notes = []

@@ -16,11 +16,11 @@ from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.host_messages import Inspect, Inspected
 from tidepool.model.ids import JobId, UserName
 from tidepool.model.job import JobRecord
-from tidepool.model.live import MAX_ANSWER_BYTES, Answer, Question
+from tidepool.model.live import MAX_ANSWER_BYTES, OLDEST_USE_SECONDS, Answer, Question
 
 WAIT_SECONDS = 1.0  # well within a client's patience with a silent broker
 OPEN_SECONDS = 3.0  # a late answer still serves the next to ask
-USE_KEPT_SECONDS = 2.0  # with the 7 over which a host may average, that stays under 10
+USE_KEPT_SECONDS = 2.0
 FILES_KEPT_SECONDS = 0.25
 # Answers share the controllers' links with saves and restores, so each user gets only so much of those.
 BYTES_A_SECOND = 8 << 20
@@ -61,7 +61,7 @@ class Inspections:
             return None
         part = (answer := asked.answer.result()).file
         if part and part.offset + len(part.data) >= part.size:
-            return Answer(file=replace(part, ask_again_in=self._pause_for_follower()))
+            return Answer(file=replace(part, ask_again_in=self.pause_for_follower()))
         return answer
 
     def hear(self, inspected: Inspected) -> None:
@@ -75,10 +75,11 @@ class Inspections:
         asked.answer.set_result(answer)
         asked.settle(len(inspected.answer))
         asked.expiry.cancel()
-        kept = USE_KEPT_SECONDS if answer.processes else FILES_KEPT_SECONDS
+        seen = answer.processes
+        kept = min(USE_KEPT_SECONDS, OLDEST_USE_SECONDS - seen.averaged_over) if seen else FILES_KEPT_SECONDS
         asyncio.get_running_loop().call_later(kept, self._forget, inspected.id)
 
-    def _pause_for_follower(self) -> float:
+    def pause_for_follower(self) -> float:
         now, (least, most) = time.monotonic(), FOLLOWING_SECONDS
         while self._followers and self._followers[0] < now:
             heapq.heappop(self._followers)

@@ -18,7 +18,6 @@ from tidepool.model.routes import OutputPart
 from tidepool.model.units import counted
 
 EXIT_TIMED_OUT = 124
-LIVE_SECONDS = 0.5
 REFRESH_SECONDS = 10.0  # of an array's counts
 NOT_COMMITTED = b"[not committed] "
 STUCK = (JobState.HELD, JobState.STRANDED)
@@ -168,10 +167,10 @@ def _follow_live(client: Client, job: str, stream: Stream) -> bool:
     """Uncommitted lines go to stderr, so that stdout still gets each committed byte once."""
     committed = shown = epoch = 0
     era: int | None = None
-    has_all = True
+    has_all, pause = True, 0.0
     while True:
         try:
-            part = client.output(job, stream, committed, wait=LIVE_SECONDS, era=era)
+            part = client.output(job, stream, committed, wait=pause, era=era)
         except TidepoolError as error:
             committed, has_all = _past_loss(error), False
             continue
@@ -182,8 +181,9 @@ def _follow_live(client: Client, job: str, stream: Stream) -> bool:
         if part.final:
             return has_all
         tail = client.tail(job, stream, offset=max(shown, committed))
+        pause = tail.ask_again_in
         if tail.epoch != epoch:
-            epoch, shown = tail.epoch, 0
+            epoch, shown, pause = tail.epoch, 0, 0.0
         elif tail.data:
             click.echo(_marked(tail.data), nl=False, err=True)
             shown = tail.offset + len(tail.data)

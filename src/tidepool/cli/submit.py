@@ -89,6 +89,8 @@ def _variable(text: str) -> tuple[str, str]:
 @click.option("--priority", type=int, metavar="N", help="Higher goes first among your jobs. Default: 0.")
 @click.option("--max-running", type=int, metavar="N", help="The most jobs of the array that run at once.")
 @click.option("--notify", multiple=True, metavar="EVENT", help="When to send a message: end, held or none.")
+@click.option("--notify-optional", is_flag=True, default=None, help="Run it even if no message can be sent.")
+@click.option("--workdir", type=_text, metavar="PATH", help="Where it sees its directory. Default: /work.")
 @click.option("--cores", type=int, metavar="N", help="Default: 1.")
 @click.option("--label", "--labels", "labels", multiple=True, help="Run only on hosts with this label.")
 @click.option("--campus", "--campuses", "campuses", multiple=True, help="Use only these campuses' hosts.")
@@ -120,6 +122,8 @@ def submit(
     for problem in lint(job, table.rows if table else ()):
         note(f"Warning: {problem}")
     client = connect()
+    if spec.notify and spec.notify_optional and not client.me().gets_messages:
+        note("Warning: This pool has no way to send you messages, so `notify` will send none.")
     if spec.runtime == VM and software is None:
         from tidepool.cli.image import provide_default_image
 

@@ -4,7 +4,7 @@ import functools
 import os
 import time
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from pathlib import Path
+from pathlib import Path, PurePath
 from typing import Self, TypeVar
 
 from msgspec import structs
@@ -345,14 +345,14 @@ class Client:
         """A running job's processes, and what they use."""
         return live.ask(self._call, routes.PROCESSES, Nothing(), job)
 
-    def ls(self, job: JobId, path: str = ".") -> Iterator[FolderEntry]:
+    def ls(self, job: JobId, path: str | PurePath = ".") -> Iterator[FolderEntry]:
         """What a folder of a running job holds now, in order of name."""
-        return live.entries(self._call, job, path)
+        return live.entries(self._call, job, live.as_given(path))
 
     def tail_file(
         self,
         job: JobId,
-        path: str,
+        path: str | PurePath,
         *,
         lines: int | None = 10,
         follow: bool = False,
@@ -362,6 +362,7 @@ class Client:
 
         `follow` goes on to the job's end, through restores and outages, of which `on_note` is told.
         """
+        path = live.as_given(path)
         if follow:
             return iter(live.Follower(self._call, self._transport, job, path, lines, on_note))
         return live.last_lines(self._call, job, path, lines, on_note)

@@ -79,6 +79,8 @@ class JobFile(Struct, frozen=True):
     priority: int | None = None
     max_running: int | None = None
     notify: tuple[str, ...] | None = None
+    notify_optional: bool | None = None
+    workdir: str | None = None
 
     def overridden_by(self, flags: "JobFile") -> "JobFile":
         """Flags win. Their variables, inputs and data join the file's, and replace those of the same name."""

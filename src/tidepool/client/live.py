@@ -3,6 +3,7 @@
 import posixpath
 import time
 from collections.abc import Callable, Iterator
+from pathlib import PurePath
 from urllib.parse import urlencode
 
 from tidepool.client.calls import Caller
@@ -207,6 +208,11 @@ def _passes(error: TidepoolError) -> bool:
 
 def _first_query(path: str, lines: int | None) -> FileQuery:
     return FileQuery(_as_text(path), 0) if lines is None else FileQuery(_as_text(path), lines=lines)
+
+
+def as_given(path: str | PurePath) -> str:
+    """A job's paths have slashes, whatever the client runs on."""
+    return path if isinstance(path, str) else path.as_posix()
 
 
 def _as_text(path: str) -> str:

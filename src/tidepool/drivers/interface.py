@@ -46,7 +46,7 @@ class Use:
     peak_memory: int = 0
     peak_disk: int = 0
     cpu_seconds: float = 0.0  # of the whole sandbox
-    cpu_noted_at: float = 0.0  # when that was, by the monotonic clock
+    cpu_notes: tuple[tuple[float, float], ...] = ()  # the monotonic clock and that, latest first
     ended_cpu_seconds: float = 0.0  # of that, in the command's runs that are over
     rehearsing_seconds: float = 0.0  # of CPU, beside the sandbox
     saving_seconds: float = 0.0  # that the job has lost

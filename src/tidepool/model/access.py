@@ -36,6 +36,7 @@ class Tokens(Struct, frozen=True):
 
 class Me(UserView, frozen=True):
     token: TokenView | None = None  # with which it was asked; None from a broker of 0.4.0
+    gets_messages: bool = False  # the pool has a way to send those of `notify`
 
 
 class NewUser(Request, frozen=True, omit_defaults=True):

@@ -9,6 +9,7 @@ from tidepool.model.job import ResourceUse
 from tidepool.model.problem import Problem
 from tidepool.model.views import Request
 
+OLDEST_USE_SECONDS = 10.0  # no status counts CPU time from before that
 MAX_ANSWER_BYTES = 256 << 10
 MAX_LINES_BYTES = 16 << 20  # of a file's end, in which its last lines are sought
 MAX_PATH_CHARACTERS = 2048  # so that a request's first line fits, however the path is escaped
@@ -72,6 +73,7 @@ class Processes(Struct, frozen=True):
     count: Count
     used: ResourceUse
     processes: tuple[Process, ...] = ()
+    averaged_over: Amount = 0.0  # the seconds that `cores_in_use` covers
 
 
 class FolderEntry(Struct, frozen=True):

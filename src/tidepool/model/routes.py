@@ -159,6 +159,7 @@ class LiveTail(Struct, frozen=True):
     offset: int  # past the one asked for, if only the end is given
     data: bytes
     in_reach: bool = True  # if not, no runner answered, and `data` is empty whatever it has written
+    ask_again_in: float = 0.5  # it grows with the number who follow files and output in the pool
 
 
 class HostsQuery(Request, frozen=True):

@@ -59,7 +59,8 @@ def _ranges(batch: BatchAnswer) -> Iterator[str]:
 
 def me(core: BrokerCore, user: UserName, token: str) -> Me:
     view = replace(core.reports.user(user), admin=core.accounts.rights_of(token, user).admin)
-    return Me(**asdict(view), token=core.accounts.token_view(hash_token(token)))
+    asked_with = core.accounts.token_view(hash_token(token))
+    return Me(**asdict(view), token=asked_with, gets_messages=core.notices.can_reach(user))
 
 
 def set_user(core: BrokerCore, _user: UserName, _subject: str, request: UserRequest) -> UserView:

@@ -158,9 +158,10 @@ async def _read_output(call: Call, record: JobRecord, stream: Stream, offset: in
 async def _tail(call: Call, query: TailQuery) -> LiveTail:
     record = await call.run(lambda core, user: _job_to_read(core, user, call))
     tail = await call.leadership.tail(record.user, record.id, query.stream, query.offset)
+    pause = call.leadership.commit_loop().inspections.pause_for_follower()
     if tail is None:
-        return LiveTail(record.epoch, query.offset, b"", in_reach=False)
-    return LiveTail(record.epoch, tail.offset, tail.data)
+        return LiveTail(record.epoch, query.offset, b"", in_reach=False, ask_again_in=pause)
+    return LiveTail(record.epoch, tail.offset, tail.data, ask_again_in=pause)
 
 
 async def _overview(call: Call, _: Nothing) -> Overview:

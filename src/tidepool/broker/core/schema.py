@@ -301,8 +301,8 @@ class Submission(Struct, frozen=True, omit_defaults=True, gc=False):
     def spec_of(self, task: int) -> JobSpec:
         """As its controller and its host get it."""
         spec = self.spec
-        if spec.priority or spec.max_running or spec.notify:  # which an earlier release could not read
-            spec = replace(spec, priority=0, max_running=None, notify=())
+        if spec.priority or spec.max_running or spec.notify or spec.notify_optional:  # unknown to 0.5.1
+            spec = replace(spec, priority=0, max_running=None, notify=(), notify_optional=False)
         if spec.checkpoint == FILES:  # or a host of 0.5 would save its files, and refuse its snapshots
             spec = replace(spec, checkpoint=SNAPSHOT)
         if task in self.origins:

@@ -19,4 +19,6 @@ def converted(path: Path) -> Conversion:
     else:
         raise TidepoolError(Code.INVALID, f"{path} has no `queue` or #SBATCH line. Is it the right file?")
     conversion.settings["leftovers"] = KILL  # as both schedulers do
+    # Neither refuses a job for want of a mail server.
+    conversion.settings["notify_optional"] = bool(conversion.settings.get("notify"))
     return conversion

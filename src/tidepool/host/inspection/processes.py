@@ -11,7 +11,7 @@ from tidepool import process_tree
 from tidepool.drivers.interface import Launch, Use
 from tidepool.drivers.sandbox.guards import usage
 from tidepool.model.job import ResourceUse
-from tidepool.model.live import MAX_ANSWER_BYTES, Process, Processes, escaped
+from tidepool.model.live import MAX_ANSWER_BYTES, OLDEST_USE_SECONDS, Process, Processes, escaped
 
 SHORTEST_SECONDS, LONGEST_SECONDS = 0.2, 7.0  # over which CPU time is averaged
 YOUNG_SECONDS = 3.0  # until then its start serves as a sample, so whoever awaits that start is not delayed
@@ -54,7 +54,7 @@ class Meter:
 
     def begin(self, use: Use, totals_only: bool) -> float:
         """Gives the seconds to wait before `measure`, which are none if there is a recent sample."""
-        if totals_only and _is_recent(use):
+        if totals_only and _recent_note(use):
             return 0.0
         if _now() - self._earlier.at > LONGEST_SECONDS:
             self._earlier = sample = _Sample.of(use.pids())
@@ -70,10 +70,13 @@ class Meter:
         earlier, sample = self._earlier, _Sample.of(pids)
         since_check = max(checked.ended_cpu_seconds + sample.total - checked.cpu_seconds, 0.0)
         processes = () if totals_only else _processes(own, earlier, sample)
-        if totals_only and (_is_recent(checked) or sample.at - earlier.at > 2 * LONGEST_SECONDS):
-            cores = _rate(since_check, time.monotonic() - checked.cpu_noted_at)
+        note = _recent_note(checked)
+        if not note and sample.at - earlier.at > 2 * LONGEST_SECONDS:  # it was recent at `begin`
+            note = next(iter(checked.cpu_notes), None)
+        if totals_only and note:
+            seconds, spent = time.monotonic() - note[0], checked.cpu_seconds + since_check - note[1]
         else:
-            self._earlier, cores = sample, _rate(sample.total - earlier.total, sample.at - earlier.at)
+            self._earlier, seconds, spent = sample, sample.at - earlier.at, sample.total - earlier.total
         fresh = replace(launch, use=Use(directory=checked.directory))
         usage.check_memory(pids, fresh)
         used = structs.replace(
@@ -82,11 +85,15 @@ class Meter:
             cpu_seconds=round(used.cpu_seconds + since_check, 2),
         )
         count = sum(pid in sample.times for pid in own) if totals_only else len(processes)
-        return Processes(launch.epoch, cores, fresh.use.memory, count, used, processes)
+        return Processes(
+            launch.epoch, _rate(spent, seconds), fresh.use.memory, count, used, processes, seconds
+        )
 
 
-def _is_recent(use: Use) -> bool:
-    return SHORTEST_SECONDS <= time.monotonic() - use.cpu_noted_at <= LONGEST_SECONDS
+def _recent_note(use: Use) -> tuple[float, float] | None:
+    """A check of the job's limits that can serve as the earlier sample."""
+    now = time.monotonic()
+    return next((x for x in use.cpu_notes if SHORTEST_SECONDS <= now - x[0] <= OLDEST_USE_SECONDS), None)
 
 
 def _processes(pids: list[int], earlier: _Sample, sample: _Sample) -> tuple[Process, ...]:

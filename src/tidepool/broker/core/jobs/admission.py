@@ -239,7 +239,7 @@ class Admission:
         self._accounts.get(user)
         self._old_brokers.require_readable(spec)
         if spec.notify and not rerun_of:  # whose owner could not leave it out
-            self._notices.require_deliverable(user)
+            self._notices.require_deliverable(user, is_optional=spec.notify_optional)
         if rerun_of:
             limits.check_range("the number of its reruns", len(rerun_of.submission.reruns) + 1, 1, MAX_RERUNS)
             if not rerun_of.submission.is_waiting:  # they have succeeded, and may since have been removed

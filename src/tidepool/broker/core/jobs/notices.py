@@ -80,8 +80,12 @@ class Notices:
                         self._drop(channel, key)
         return self.view()
 
-    def require_deliverable(self, user: UserName) -> None:
-        self._require_channel(user)
+    def can_reach(self, user: UserName) -> bool:
+        return bool(self._channels_of(user))
+
+    def require_deliverable(self, user: UserName, *, is_optional: bool) -> None:
+        if not is_optional:
+            self._require_channel(user)
         if self._of_user[user] >= MAX_WAITING_PER_USER:
             raise TidepoolError(
                 Code.OVERLOADED,
@@ -137,7 +141,7 @@ class Notices:
             )
 
     def _require_channel(self, user: UserName) -> None:
-        if self._channels_of(user):
+        if self.can_reach(user):
             return
         why, command = "it has no mail server or webhook", "notify set"
         if self.destinations.smtp:

@@ -73,7 +73,7 @@ def note_cpu(pids: list[int], use: Use) -> None:
     """Parents come first, so that a child which is collected meanwhile does not count twice."""
     ended = use.ended_cpu_seconds
     use.cpu_seconds = max(ended + sum(map(process_tree.cpu_seconds, pids)), use.cpu_seconds)
-    use.cpu_noted_at = time.monotonic()
+    use.cpu_notes = ((time.monotonic(), use.cpu_seconds), *use.cpu_notes[:1])
 
 
 def memory_taken(bwrap: str, launch: Launch, pids: list[int]) -> int:
