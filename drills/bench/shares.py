@@ -71,7 +71,11 @@ class Backlogged(Pool):
         cores = [each.core for each in self.desktops.values() if each.core and each.connected]
         lent = [core for core in cores if not core.reason]
         instances = (each for core in lent for each in core._capacity.instances.values())
-        running = [self.accounts_by_job[each.job].batch for each in instances if each.has_slot and each.epoch]
+        running = [
+            self.accounts_by_job[each.job].batch
+            for each in instances
+            if each.allotment.has_slot and each.run.epoch
+        ]
         slots: Counter[str] = Counter()
         for batch in running:
             slots[batch.user] += weight(batch.kind)

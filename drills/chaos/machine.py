@@ -6,7 +6,7 @@ from drills.chaos.hardware import Hardware
 from drills.chaos.layout import Desktop
 from drills.chaos.servers import Servers
 from tidepool.host.core import events
-from tidepool.host.core.instance import LEAVING_SECONDS
+from tidepool.host.core.stops import LEAVING_SECONDS
 from tidepool.model.job import Cause, Outcome
 
 LEAVING_TRIES = int(10 * LEAVING_SECONDS)

@@ -14,7 +14,7 @@ from drills.chaos.vault import SIGNER
 from tidepool.broker.core import BrokerCore
 from tidepool.broker.vault.questions import Answer, ListResults, ReadInputs, WriteForJob
 from tidepool.host.core import effects, events
-from tidepool.host.core.instance import LAST_SAVE_SECONDS
+from tidepool.host.core.stops import LAST_SAVE_SECONDS
 from tidepool.host.instance.ending import QUOTA_RETRY_SECONDS
 from tidepool.host.instance.worker import cause_of
 from tidepool.host.servers.retry import PASSING_CODES, RETRY_SECONDS

@@ -9,7 +9,7 @@ from drills.history.evidence import DEATHS, Evidence, Outage, holders_of
 from drills.history.testimony import Attempt, Hold
 from drills.record import Json, Probe, Submit
 from drills.scenario import ON_VAULTS, Action
-from tidepool.host.core.instance import MOVING_INTO_MEMORY
+from tidepool.host.core.stops import MOVING_INTO_MEMORY
 from tidepool.model.reasons import GAVE_ITS_SLOT
 
 STALL_SECONDS = 5.0

@@ -67,7 +67,7 @@ from tests.history.sound_run import (
     unchanged,
     vault_hit,
 )
-from tidepool.host.core.instance import MOVING_INTO_MEMORY
+from tidepool.host.core.stops import MOVING_INTO_MEMORY
 from tidepool.model.reasons import GAVE_ITS_SLOT
 
 INNOCENT = {

@@ -142,7 +142,9 @@ async def test_an_agent_outlives_an_error_in_what_its_jobs_share(pool, monkeypat
 @pytest.mark.parametrize("step", ["prepared", "advance"])
 async def test_an_error_in_the_cores_work_for_one_instance_ends_only_that(pool, monkeypatch, step):
     real = getattr(Instance, step)
-    monkeypatch.setattr(Instance, step, lambda it, *rest: (fail if it.has_directory else real)(it, *rest))
+    monkeypatch.setattr(
+        Instance, step, lambda it, *rest: (fail if it.allotment.has_directory else real)(it, *rest)
+    )
     host = await pool.start("a", await pool.controller())
     host.channel.send(Prepare("7", QUEUED, SPEC))
     async with asyncio.timeout(30):

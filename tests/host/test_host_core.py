@@ -7,7 +7,8 @@ import pytest
 from msgspec.structs import replace
 
 from tidepool.host.core import HostCore, effects, events
-from tidepool.host.core.instance import CAPTURE_RETRY_SECONDS, SLOW_END_SECONDS
+from tidepool.host.core.end import SLOW_END_SECONDS
+from tidepool.host.core.pace import CAPTURE_RETRY_SECONDS
 from tidepool.host.core.scrubs import SCRUB_EVERY_SECONDS
 from tidepool.model.fleet import Offer, Peer
 from tidepool.model.host_messages import (

@@ -9,7 +9,7 @@ from tests.chaos.scripted import LONG, Pool
 from tests.site.test_site_drains import drain
 from tests.site.test_site_networks import pool_of
 from tests.site.test_site_replicas import LIGHT, NORTH, SOUTH, cancel, plans, start_on_north, switch_off
-from tidepool.host.core.instance import Instance
+from tidepool.host.core.pace import Backoff
 from tidepool.model.fleet import CampusPlan, LabPlan
 
 
@@ -26,7 +26,7 @@ def on_a_small_host(size):
 
 @pytest.mark.parametrize("shrinks", [False, True], ids=["fits in its unused disk", "has shrunk"])
 def test_a_job_whose_snapshot_found_no_room_is_saved_where_it_is_if_it(monkeypatch, shrinks):
-    monkeypatch.setattr(Instance, "_next_gap", lambda *_: 200.0)  # as after a long pause
+    monkeypatch.setattr(Backoff, "_next_gap", lambda *_: 200.0)  # as after a long pause
     pool, job, roomy = on_a_small_host((240 if shrinks else 70) * MIB)
     pool.run(300)
     [run] = pool.starts(job)

@@ -8,25 +8,29 @@ directory cannot move while its job runs, so one that outgrows its memory costs 
   It may take more than its share. That can idle a slot, which costs less than a job that is stalled.
 """
 
+from tidepool.drivers.traits import traits_of
 from tidepool.model.flavours import QEMU_MEMORY_BYTES
 from tidepool.model.fleet import Offer, least_room
 from tidepool.model.job import JobRecord
-from tidepool.model.spec import VM, JobSpec, Resources
+from tidepool.model.spec import JobSpec, Resources
 
 MOST_SLACK = 2  # times the footprint
 VM_OVERHEAD_BYTES = 384 << 20  # QEMU itself, and the first writes to the guest's disk
 
 
 def footprint_of(record: JobRecord, spec: JobSpec) -> int:
-    if spec.runtime != VM:
+    if not traits_of(spec).has_guest:
         return record.footprint
     given = spec.inputs.size if spec.inputs else 0
     return max(record.footprint, spec.memory + VM_OVERHEAD_BYTES + 2 * given)
 
 
 def most_room(needs: Resources, spec: JobSpec) -> int:
-    """What it cannot outgrow. A VM's files are on its drive, and at its end in a parcel too."""
-    return needs.memory + needs.disk + (needs.disk + QEMU_MEMORY_BYTES) * (spec.runtime == VM)
+    """The memory that a job and its directory cannot outgrow.
+
+    A VM's files are on its drive, and at its end in a parcel too.
+    """
+    return needs.memory + needs.disk + (needs.disk + QEMU_MEMORY_BYTES) * traits_of(spec).has_guest
 
 
 def memory_room(needs: Resources, spec: JobSpec, footprint: int, offer: Offer, free_memory: int) -> int:

@@ -51,11 +51,11 @@ class Share:
     def give_up_surplus(self, record: JobRecord, seen: int) -> None:
         saved = record.checkpoint
         instance = self.instance
-        is_read = instance is not None and not (instance.is_runner and instance.phase is Phase.RUNNING)
+        is_read = instance is not None and not (instance.is_runner and instance.run.phase is Phase.RUNNING)
         is_unneeded = record == self.record and self._host not in record.holders and not is_read
         if saved and is_unneeded and seen > self.recalled_at and self.copies.is_on_disk(saved):
             if instance:
-                instance.shared_disk = 0
+                instance.allotment.shared_disk = 0
             self.copies.drop(saved)
             self.must_report = True
 
@@ -79,7 +79,7 @@ class Share:
 
     def _free_draft(self, instance: Instance, record: JobRecord) -> None:
         """A runner's own capture is no vouch, so rule 5 does not pin it."""
-        copy = self.copies.kept.get(instance.draft.checkpoint) if instance.draft else None
+        copy = self.copies.kept.get(instance.save.draft.checkpoint) if instance.save.draft else None
         if copy and copy.until_saved and not (instance.needs_draft(record) or self.copies.transfers):
             self.copies.drop(copy.checkpoint)
             self.must_report = True
@@ -101,14 +101,14 @@ class Share:
             assert self.record is not None
             self._free_draft(instance, self.record)
             instance.advance(self.record, now)
-            trouble = instance.trouble, instance.cramped_captures
+            trouble = instance.notes.trouble, instance.allotment.cramped_captures
             state = (
                 instance.ticket,
-                instance.phase,
-                instance.epoch,
+                instance.run.phase,
+                instance.run.epoch,
                 instance.offered,
                 trouble,
-                instance.grown,
+                instance.allotment.grown,
             )
         if state != self._reported_instance:
             self._reported_instance = state

@@ -5,7 +5,7 @@ import subprocess
 from collections.abc import Callable
 from contextlib import suppress
 
-from tidepool.host.core.instance import LEAVING_SECONDS, LONGEST_CHECK_SECONDS
+from tidepool.host.core.stops import LEAVING_SECONDS, LONGEST_CHECK_SECONDS
 from tidepool.host.lending.awake import SYSTEMD
 from tidepool.node.service import ask_systemd_for_time
 
