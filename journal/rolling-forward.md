@@ -36,7 +36,19 @@ Run again, the experiment above keeps all that its third column does. As its con
 **The review counts from the backup.** Controllers are believed if they have seen the ledger's last write, and `take` waits four beats so that they have. Nobody waited when the old broker died.
 Counting from its last write would have sent an ordinary restore to `broker recover`, which holds every job.
 
-**Old folders are found.** A default that needs a flag is none. The restore reads the folder at its own path and those beside it, if they have the pool's authority. It cannot find another machine's disk.
+**Old folders are found.** A default that needs a flag is none. The restore reads the folder at its own path and those beside it, unless their keys show that they are another pool's. It cannot find another machine's disk.
+
+**Damaged folders.** The first version took only folders with the pool's `ca.pem`. It was then tried in 32 cases on copies of two real pools, one of them written by 0.5.1. The ledgers that it read were always right. The faults were in which it read:
+
+| The old folder | At first | Now |
+|---|---|---|
+| Has lost `credentials/` | Ignored in silence, so 74 of 78 jobs were dropped, and the restore said to erase it | Read. A ledger shows by its terms whose it is. |
+| Has lost `data/`, or is a link or a mount point | "Not empty" | Moved aside on its own disk |
+| Is what a killed restore left | "Not empty" | Moved aside too. It is not deleted, as it looks like a broker's that has lost all but its vault. |
+| Has a vault that cannot be opened | The restore failed | Its ledger is read, and the missing files are named |
+| Holds the backup | Moved, and then "no finished backup" | Refused before anything moves |
+
+Reading an old vault replays its write log into its packs, as a start of that broker would.
 
 **A wrong turn.** The first version copied only the files that a backup would hold. Under load, two clients were in the middle of an upload, and the ledger had its row and not its parts. Each failed once, aloud. Unfinished uploads are now copied too.
 
@@ -53,6 +65,7 @@ Results, output and inputs that the ledger names are read back, and each loss is
 
 The broker's unit wants a timer, so an upgrade of the package starts it too. It runs every six hours, as each run reads the whole backup to verify it.
 Dated copies were rejected: each costs the vault's size. One is updated in place, and a second is kept only when it has something that the pool has lost.
+A backup whose own ledger is damaged is taken again, as it would otherwise stop every later one.
 The default place is on the broker's disk, as no other is known. That guards against damage and mistakes, and not against the loss of the disk, which `brokers` says.
 
 ## What users lose

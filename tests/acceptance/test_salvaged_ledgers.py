@@ -36,6 +36,29 @@ def test_an_end_and_a_revocation_come_back_though_the_controller_has_neither(up,
     assert "bob" not in world.run("token", "list").stdout
 
 
+def test_a_running_job_goes_on_from_the_old_ledgers_last_save_with_all_its_output(up):
+    world = up()
+    world.saved(job := world.record())
+    back_up(world)
+    latest = [world.next_save(job).saved_checkpoint for _ in range(2)][-1]
+    world.pool.kill(BROKER)
+    world.run("backup", "restore", world.folder / "backup", world.node(BROKER))
+    use_new_admin_token(world.pool)
+    world.pool.start(BROKER)
+    world.status(job, lambda view: view.saved_checkpoint > latest + 2)
+    assert world.instances(job)[-1].resumed_from >= latest
+    world.finish(job)
+
+
+def test_a_damaged_backup_does_not_stop_the_unattended_ones(up):
+    world = up()
+    (backups := world.folder / "backups").mkdir()
+    world.run("backup", "rotate", world.node(BROKER), backups)
+    (backups / "latest/pool").write_bytes(bytes(100))
+    assert "was damaged" in world.run("backup", "rotate", world.node(BROKER), backups).stderr
+    world.run("backup", "verify", backups / "latest")
+
+
 def test_a_ledger_that_outlives_its_vault_names_the_jobs_whose_files_are_gone(up):
     world = up()
     world.run("wait", early := world.submit("--", "echo", "early"))

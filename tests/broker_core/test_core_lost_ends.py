@@ -1,5 +1,6 @@
 """A restored ledger does not know which of its jobs have ended since."""
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
@@ -97,6 +98,37 @@ def roll_forward(pool, backup):
     pool.ledger = {key: value for key, value in _recovered(later, [], 0, backup) if key != "doubt/pool"}
     pool.restart()
     pool.connect("north", "south")
+
+
+def test_the_old_ledger_names_the_latest_save_and_its_holders_that_joined_since():
+    pool = Pool()
+    job = pool.running()
+    backup = [row for row in pool.ledger.items() if not row[0].endswith(("/north-b1", "/north-c1"))]
+    latest = save(pool, job)
+    roll_forward(pool, backup)
+    assert (pool.record(job).saved, pool.record(job).holders) == (latest.saved, ("north-b1", "north-c1"))
+
+
+def test_an_old_ledger_of_0_3_gives_back_its_unsigned_saves():
+    pool = Pool()
+    job = pool.running()
+    backup, latest = list(pool.ledger.items()), save(pool, job)
+    record = replace(pool.record(job), saved=replace(latest.saved, mac=""))
+    pool.ledger[f"job/{job}"] = msgspec.msgpack.encode(record)
+    roll_forward(pool, backup)
+    assert (pool.record(job).saved, pool.record(job).holders) == (record.saved, record.holders)
+
+
+def test_an_ended_job_keeps_its_end_and_all_its_output_through_two_restores():
+    pool = Pool()
+    save(pool, job := pool.running())
+    backup = list(pool.ledger.items())
+    assert not pool.save(job) and not pool.end(job)
+    output = pool.record(job).output
+    for _ in range(2):
+        roll_forward(pool, backup)
+        view = pool.status(job)
+        assert (view.state, view.output, view.may_lack_end) == ("succeeded", output, False)
 
 
 def test_a_controller_need_not_have_heard_of_the_last_write_of_an_old_ledger():

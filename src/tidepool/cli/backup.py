@@ -3,7 +3,6 @@
 import signal
 from collections.abc import Coroutine
 from datetime import UTC, datetime
-from itertools import count
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
@@ -56,6 +55,7 @@ def rotate(directory: Path, backups: Path) -> None:
 
     If that has something which the pool has lost, it becomes FOLDER/previous, and a new one is taken.
     """
+    from tidepool.broker.backup.folder import BackupFolder, DamagedBackup
     from tidepool.broker.backup.rotation import LATEST, PREVIOUS, begin_anew, reserve_for
     from tidepool.broker.backup.take import HasMore, keeps_the_ledger
     from tidepool.node.running import locked
@@ -71,7 +71,12 @@ def rotate(directory: Path, backups: Path) -> None:
         except HasMore:
             note(f"The last backup has something that the pool lacks. It is kept as {backups / PREVIOUS}.")
             begin_anew(backups)
-            _take(broker, backups / LATEST, reserve=reserve)
+        except DamagedBackup:
+            note(f"Warning: The last backup was damaged, and is taken again. Check the disk of {backups}.")
+            BackupFolder(backups / LATEST).discard_ledger()
+        else:
+            return
+        _take(broker, backups / LATEST, reserve=reserve)
 
 
 def _take(broker: Folder, place: Path, set_aside: Path | None = None, reserve: int = 0) -> None:
@@ -162,7 +167,8 @@ def restore(
         "is undone: repeat it, or restore with --revoke-tokens."
     )
     click.echo(
-        "Erase the other brokers' folders. `tidepool brokers` says what the pool waits for, if anything."
+        "Start no old broker's folder, and erase none until the pool is well and has a new backup. "
+        "`tidepool brokers` says what it waits for, if anything."
     )
 
 
@@ -188,20 +194,18 @@ def _old_folders(source: "BackupFolder", directory: Path, named: tuple[Path, ...
     """The old brokers' folders, once any that is in `directory` has been moved aside."""
     import uvloop
 
-    from tidepool.broker.backup.old_ledgers import folders_near
+    from tidepool.broker.backup.old_folders import folders_near, may_be_moved, move_aside
     from tidepool.broker.backup.restore import require_stopped
 
-    taken = source.read()
-    found = folders_near(directory, taken.pool_keys.authority)
-    olds = {each.resolve(): each for each in (*found, *named)}
-    if directory in found and not (directory.is_symlink() or directory.is_mount()):
+    taken, real = source.read(), directory.resolve()
+    if may_be_moved(directory, taken):
+        for each in (source.path, *named):
+            if real in each.resolve().parents:
+                raise TidepoolError(Code.INVALID, f"{each} is inside {directory}. Move it elsewhere first.")
         uvloop.run(require_stopped(taken.records))
-        del olds[directory.resolve()]
-        names = (Path(f"{directory}.old-{number}") for number in count(1))
-        aside = directory.rename(next(name for name in names if not name.exists()))
-        click.echo(f"Moved the old folder to {aside}.")
-        olds[aside] = aside
-    return list(olds.values())
+        named = tuple(each.absolute() for each in named if each.resolve() != real)
+        click.echo(f"Moved the old folder to {move_aside(directory)}.")
+    return list({each.resolve(): each for each in (*folders_near(directory, taken), *named)}.values())
 
 
 def _reached(summary: "Summary") -> str:

@@ -31,6 +31,10 @@ _HASH_BYTES = 32
 _ENTRIES = ("format", "format.again", "node.lock", "pool", "restored", "vault")
 
 
+class DamagedBackup(TidepoolError):
+    """Its ledger does not match its hash, so nothing can be restored from it."""
+
+
 class Backup(msgspec.Struct, frozen=True):
     taken_at: float
     records: list[Record]
@@ -124,12 +128,16 @@ class BackupFolder:
         read_version(self.path, Format.BACKUP)
         content = self._pool.read_bytes()
         if blake3(content[_HASH_BYTES:]).digest() != content[:_HASH_BYTES]:
-            raise TidepoolError(Code.INVALID, f"{self._pool} is damaged. Use another backup.")
+            raise DamagedBackup(Code.INVALID, f"{self._pool} is damaged. Use another backup.")
         return msgspec.msgpack.decode(zstandard.decompress(content[_HASH_BYTES:]), type=Backup)
 
     def commit(self, backup: Backup) -> None:
         packed = zstandard.compress(msgspec.msgpack.encode(backup))
         write_file(self._pool, blake3(packed).digest() + packed)
+
+    def discard_ledger(self) -> None:
+        """The next backup keeps the files, which it verifies."""
+        self._pool.unlink()
 
     def restored_sequence(self) -> int:
         """If it is damaged, a node's stamp halts the restored pool, as after a read-only backup."""

@@ -5,29 +5,26 @@ merged. See journal/rolling-forward.md.
 """
 
 import shutil
-from collections.abc import Iterator, Sequence
-from contextlib import contextmanager, suppress
+from collections.abc import Sequence
+from contextlib import suppress
 from dataclasses import dataclass, field
 from pathlib import Path
 from tempfile import TemporaryDirectory
 from typing import NamedTuple
 
-from tidepool.broker.backup.folder import given_back
+from tidepool.broker.backup.old_folders import UNREADABLE, has_vault, opened_vault
 from tidepool.broker.core.jobs.records import SUBMISSION_COUNTER
 from tidepool.broker.core.recovery.merging import merge
 from tidepool.broker.core.schema import LedgerRows, SkippedNumbers, Table
 from tidepool.broker.ledger import cold
 from tidepool.broker.ledger.checksum import position, terms
-from tidepool.broker.ledger.interface import LedgerDamaged, Record
+from tidepool.broker.ledger.interface import Record
 from tidepool.broker.replication.lineage import has, last_write
 from tidepool.broker.replication.storage import Storage, set_aside_name
-from tidepool.broker.vault.disk import Disk
 from tidepool.broker.vault.namespace import Namespace
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.revocations import Revocation
 from tidepool.node.folder import Layout
-
-UNREADABLE = (TidepoolError, LedgerDamaged, OSError)
 
 
 class OldLedger(NamedTuple):
@@ -142,29 +139,3 @@ async def _with_cold_files(records: list[Record], folders: Sequence[Path]) -> li
         raise TidepoolError(Code.NOT_FOUND, f"No folder has {name}.")
 
     return await cold.whole(records, read_file)
-
-
-def has_vault(folder: Path) -> bool:
-    return (Layout(folder).data / "vault").is_dir()
-
-
-def is_a_brokers(folder: Path) -> bool:
-    return has_vault(folder) or (Layout(folder).data / "ledger").is_dir()
-
-
-def folders_near(path: Path, authority: str) -> list[Path]:
-    """The pool's brokers' folders among `path` and those beside it, which is where one is moved aside."""
-    found = []
-    for folder in sorted(path.parent.iterdir()) if path.parent.is_dir() else ():
-        with suppress(OSError, UnicodeError):
-            if Layout(folder).credentials.authority.read_text() == authority and is_a_brokers(folder):
-                found.append(folder)
-    return found
-
-
-@contextmanager
-def opened_vault(folder: Path) -> Iterator[Disk]:
-    """Whatever opening it makes is left to the folder's owner."""
-    path = Layout(folder).data / "vault"
-    with given_back(path.resolve().parent, [path.resolve().name], path / "users"):
-        yield Disk(path)

@@ -8,6 +8,7 @@ would prefer their disks to it. The pool then grows again as usual.
 import asyncio
 import os
 import secrets
+import shutil
 import time
 from collections.abc import Collection, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -23,7 +24,14 @@ from tidepool.broker.backup.editing import LedgerEditor
 from tidepool.broker.backup.files import Inventory, Need, Reader
 from tidepool.broker.backup.folder import Backup, BackupFolder
 from tidepool.broker.backup.missing import account_for_files
-from tidepool.broker.backup.old_ledgers import UNREADABLE, has_vault, is_a_brokers, opened_vault, roll_forward
+from tidepool.broker.backup.old_folders import (
+    UNREADABLE,
+    in_the_way,
+    is_a_brokers,
+    opened_vault,
+    readable_vaults,
+)
+from tidepool.broker.backup.old_ledgers import roll_forward
 from tidepool.broker.backup.summary import Summary, summarise
 from tidepool.broker.core import recover
 from tidepool.broker.core.accounts.storage import LOST_JOBS
@@ -50,7 +58,7 @@ from tidepool.model.job import EPOCHS_PER_ERA, FINAL_STATES, SEQUENCES_PER_ERA
 from tidepool.model.revocations import Revocation
 from tidepool.model.views import Member, Role
 from tidepool.net.addresses import split_address
-from tidepool.node.create import complete, has_files, write_key
+from tidepool.node.create import complete, write_key
 from tidepool.node.enrolment import Enrolled
 from tidepool.node.folder import Folder, Layout
 
@@ -76,7 +84,7 @@ async def restore_backup(
 
     `salvage` are old brokers' folders.
     """
-    if has_files(path):
+    if in_the_way(path):
         raise TidepoolError(Code.CONFLICT, f"{path} is not empty. Move it aside, or name a new folder.")
     for old in salvage:
         if not is_a_brokers(old):
@@ -84,8 +92,12 @@ async def restore_backup(
     backup = source.read()
     inventory = Inventory(backup.records, backup.pool_keys)
     await require_stopped(backup.records)
-    with source.left_to_its_owner():
-        return await _restore(source, backup, inventory, path, salvage, revokes_tokens)
+    try:
+        with source.left_to_its_owner():
+            return await _restore(source, backup, inventory, path, salvage, revokes_tokens)
+    except (TidepoolError, OSError):
+        shutil.rmtree(Layout(path).data, ignore_errors=True)  # a copy, whose room the next try needs
+        raise
 
 
 async def merge_backup(source: BackupFolder, broker: Folder) -> Summary:
@@ -120,8 +132,9 @@ async def _restore(
     await _read_whole(source, backup, inventory)
     layout, signer = Layout(path), Signer(backup.pool_keys.secret)
     write_key(path, backup.key)
-    vault, vaults = Disk(layout.data / "vault"), list(filter(has_vault, salvage))
+    vault = Disk(layout.data / "vault")
     rolled = await roll_forward(backup.records, salvage, layout.data)
+    vaults = readable_vaults(salvage, rolled.warnings)
     await require_stopped(rolled.records)
     others = [broker for broker in _brokers_in(rolled.records) if broker.name != backup.broker.name]
     labelled = await asyncio.to_thread(_last_sequence_of, vaults, signer)

@@ -1,0 +1,114 @@
+"""Finds the old brokers' folders that a restore reads, and clears the place of the new one."""
+
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager, suppress
+from itertools import count
+from pathlib import Path
+
+from tidepool.broker.backup.folder import Backup, given_back
+from tidepool.broker.ledger.interface import LedgerDamaged
+from tidepool.broker.vault.disk import Disk
+from tidepool.durable import TEMPORARY_PREFIX, sync_directory
+from tidepool.model.errors import TidepoolError
+from tidepool.node.checked_file import read_checked
+from tidepool.node.folder import Layout, PoolKeys
+
+UNREADABLE = (TidepoolError, LedgerDamaged, OSError)
+_INSIDE = "old-"  # a mount point cannot be renamed, so what it holds is moved into it
+
+
+def has_vault(folder: Path) -> bool:
+    return (Layout(folder).data / "vault").is_dir()
+
+
+def is_a_brokers(folder: Path) -> bool:
+    return has_vault(folder) or (Layout(folder).data / "ledger").is_dir()
+
+
+def folders_near(path: Path, backup: Backup) -> list[Path]:
+    """The brokers' folders beside `path`, or moved aside from it, but for those of other pools.
+
+    One whose keys are lost is among them, since its ledger shows whose it is.
+    """
+    parents, found = {path.parent, path.resolve().parent}, []
+    for folder in sorted({*(each for parent in parents for each in parent.glob("*")), *_moved_inside(path)}):
+        with suppress(OSError):
+            if is_a_brokers(folder) and _secret_in(folder) in (None, backup.pool_keys.secret):
+                found.append(folder)
+    return found
+
+
+def in_the_way(path: Path) -> list[Path]:
+    """What keeps `path` from being a new node's folder."""
+    kept = _moved_inside(path)
+    return [
+        entry
+        for entry in (path.iterdir() if path.exists() else ())
+        if entry not in kept and entry.name != "lost+found" and not entry.name.startswith(TEMPORARY_PREFIX)
+    ]
+
+
+def may_be_moved(path: Path, backup: Backup) -> bool:
+    """Whether it is what remains of one of the pool's brokers, or of a restore that was cut short."""
+    if (secret := _secret_in(path)) is not None:
+        return secret == backup.pool_keys.secret
+    return is_a_brokers(path) or _is_begun(path, backup)
+
+
+def move_aside(path: Path) -> Path:
+    """Leaves a link or a mount at `path` as it is, so that the new folder is on the same disk."""
+    real = path.resolve()
+    prefix = f"{real}/{_INSIDE}" if real.is_mount() else f"{real}.old-"
+    aside = next(name for number in count(1) if not (name := Path(f"{prefix}{number}")).exists())
+    if real.is_mount():
+        # The keys go last, so that a move that is cut short can be repeated.
+        entries = sorted(in_the_way(real), key=lambda entry: entry == Layout(real).keys)
+        aside.mkdir()
+        for entry in entries:
+            entry.rename(aside / entry.name)
+        sync_directory(aside)
+    else:
+        real.rename(aside)
+        if path.is_symlink():
+            real.mkdir()
+    sync_directory(aside.parent)
+    return aside
+
+
+def readable_vaults(folders: Sequence[Path], warnings: list[str]) -> list[Path]:
+    readable = []
+    for folder in filter(has_vault, folders):
+        try:
+            with opened_vault(folder) as vault:
+                list(vault.namespaces())
+        except UNREADABLE as error:
+            warnings.append(f"The vault in {folder} cannot be read: {error}")
+        else:
+            readable.append(folder)
+    return readable
+
+
+@contextmanager
+def opened_vault(folder: Path) -> Iterator[Disk]:
+    """Whatever opening it makes is left to the folder's owner."""
+    path = Layout(folder).data / "vault"
+    with given_back(path.resolve().parent, [path.resolve().name], path / "users"):
+        yield Disk(path)
+
+
+def _moved_inside(path: Path) -> list[Path]:
+    return list(path.glob(f"{_INSIDE}[0-9]*")) if path.resolve().is_mount() else []
+
+
+def _secret_in(folder: Path) -> bytes | None:
+    with suppress(OSError, ValueError):
+        return read_checked(Layout(folder).pool_keys, PoolKeys).secret
+    return None
+
+
+def _is_begun(folder: Path, backup: Backup) -> bool:
+    """Whether it has the backup's own key, or only the place for it, which a restore makes first."""
+    layout = Layout(folder)
+    if not layout.credentials.key.exists():
+        return in_the_way(folder) == [layout.keys] and not in_the_way(layout.keys)
+    return layout.credentials.key.read_bytes() == backup.key.encode()
