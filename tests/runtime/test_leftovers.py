@@ -19,6 +19,7 @@ KILLED = pytest.mark.parametrize(
         "sleep 500 >/dev/null 2>&1 &",  # silent, but in the command's session
         "setsid sleep 500 >log 2>/dev/null &",  # in another, but with a log
         "setsid sleep 500 >/dev/null &",
+        "exec setsid sh -c 'sleep 500 >/dev/null 2>&1 &'",  # the command has made that session its own
         "setsid sleep 500 >/dev/null 2>&1 & sleep 500 &",
         "python3 -c \"import subprocess; subprocess.Popen(['sleep', '500'], stdin=-1, stdout=-1)\"",
         "echo line > >(read line; exec sleep 500 >packed)",

@@ -23,3 +23,9 @@ async def test_an_offer_is_answered_though_a_save_is_due(start, way):
 async def test_a_job_that_reads_no_answers_is_not_held_up(start):
     job = await start("head -c 9000000 /dev/zero >&$TIDEPOOL_FD", is_monitor=False)
     assert await job.sandbox.next_event() == Outcome(Cause.EXITED, 0)
+
+
+async def test_the_guests_offer_still_flushes_pythons_output(start):
+    source = "import os; from tidepool import guest; print(1); guest.safe_point(); os._exit(0)"
+    job = await start(["python3", "-c", source], env={"PYTHONUNBUFFERED": ""})
+    assert ((await job.finish()).is_success, job.stdout) == (True, "1\n")

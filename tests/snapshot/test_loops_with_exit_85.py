@@ -1,8 +1,12 @@
 """Under snapshots no exit with 85 is asked for, so a loop that remembers one does what it does anywhere."""
 
+import asyncio
+
 import pytest
 
 from tests.runtime.test_hidden_exits import CASE, SUCCESS, loop
+from tests.snapshot.test_snapshot_contract import MOVE
+from tidepool.drivers.interface import Declined
 
 
 @pytest.mark.parametrize("log", ["", ">>log", ">>$case.log"])
@@ -55,3 +59,36 @@ async def test_a_job_that_exits_all_the_time_is_saved_and_restored_exactly(exact
     script = "echo >>n; wc -l <n; ulimit -n; nice; trap -p; ls /dev/fd | xargs; sleep 0.02"
     result = await exact(f"{script}; [ $(wc -l <n) = 60 ] || exit 85", may_decline=True, gap=0.05)
     assert result.files["n"] == b"\n" * 60
+
+
+async def test_a_new_start_leaves_process_1_the_first_victim_of_a_lack_of_memory(start):
+    scores = "cat /proc/self/oom_score_adj /proc/1/oom_score_adj | xargs"
+    job = await start(f"{scores}; echo >>n; [ $(wc -l <n) = 3 ] && exit; {MOVE}; exit 85")
+    await job.at_move()
+    job.go_on()
+    await job.at_move()
+    await job.restore(await job.save())
+    job.go_on()
+    first, *later = (await job.finish()).stdout.splitlines()
+    assert int(first.split()[0]) < 1000 and later == [first] * 2
+
+
+@pytest.mark.parametrize(("writing", "code"), [(">>", 0), (">", 1)])
+async def test_what_outlives_an_exit_with_85_is_saved_and_its_log_is_still_watched(start, writing, code):
+    await_end = f"until grep -q zombie /proc/$$/status; do sleep 0.01; done; sleep 0.5; {MOVE}; echo early"
+    job = await start(f"exec {writing}log; [ -e again ] && exec echo late; : >again; ({await_end}) & exit 85")
+    await job.at_move()
+    for _ in range(2):
+        await job.restore(await job.save())
+        await asyncio.sleep(0.5)
+    job.go_on()
+    result = await job.finish()
+    assert (result.outcome.exit_code, "emptied" in result.outcome.detail) == (code, bool(code))
+    assert result.files["log"] == b"early\n" * (not code) + b"late\n"
+
+
+async def test_a_job_is_not_saved_while_an_exit_with_85_is_hidden(start):
+    job = await start(f"sh -c 'exit 85' | cat; {MOVE}")
+    await job.at_move()
+    with pytest.raises(Declined, match="exited with 85"):
+        await job.save()

@@ -49,6 +49,7 @@ def test_a_releases_snapshot_is_restored_and_saved_again(release, tmp_path):
     subprocess.run(["tar", "-x"], input=files, cwd=tmp_path, check=True)
     with host_of(tmp_path) as old, host_of(ROOT) as new:
         assert not new.platform.lacks(old.platform)
+        assert old.platform.lacks(new.platform)  # it would ignore the record of locks in doubt
         troubles = {name: travel(job, [old, old, new, new]) for name, job in JOBS.items()}
     assert {name: trouble for name, trouble in troubles.items() if trouble[0]} == {}
 

@@ -1,6 +1,6 @@
 """Keeps the last lines of a job's logs in its checkpoints. It blocks."""
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from contextlib import suppress
 from itertools import islice
 from pathlib import Path, PurePath
@@ -13,6 +13,7 @@ from tidepool.model.globs import plain
 from tidepool.model.job import Cause, Outcome
 
 NAME, FOLDER = ".tidepool-log-tails", "log-tails"  # in the state. Saved checkpoints depend on them.
+POSTPONED = "postponed"  # in FOLDER
 
 
 def patterns_of(results: Sequence[str]) -> list[str]:
@@ -36,6 +37,26 @@ class Logs(Tails):
             }
             self._is_stored = True
         self.hide()
+
+    def postpone(self, paths: Iterable[str]) -> None:
+        """Keeps logs that leftovers may still write, for `note_postponed` on this host or the next."""
+        if listed := sorted({*paths, *self._postponed()})[:MOST_LOGS]:
+            self._folder.mkdir(exist_ok=True)
+            (self._folder / POSTPONED).unlink(missing_ok=True)
+            with (self._folder / POSTPONED).open("xb") as stored:
+                stored.write(msgspec.msgpack.encode(listed))
+
+    def note_postponed(self, others: Iterable[str]) -> None:
+        self.note({*others, *self._postponed()})
+        (self._folder / POSTPONED).unlink(missing_ok=True)
+
+    def _postponed(self) -> list[str]:
+        with (
+            suppress(FileNotFoundError, PermissionError, msgspec.DecodeError),
+            open_under(self._folder, POSTPONED) as file,
+        ):
+            return msgspec.msgpack.decode(file.read(4 << 20), type=list[str])
+        return []
 
     def adopt(self) -> None:
         """Before a job under snapshots starts from a checkpoint of files, which has the list in /work."""

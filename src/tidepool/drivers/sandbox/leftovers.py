@@ -44,7 +44,7 @@ class Wait:
     """For the processes that have outlived a command."""
 
     pids: Callable[[], list[int]]
-    session: int  # the command's, as the job sees it
+    sessions: tuple[int, ...]  # any that the command has had, as the job sees them
     stopped: threading.Event
     is_held: Callable[[], bool]  # by the host, and then no time counts
     on_work: Callable[[], object]
@@ -87,22 +87,21 @@ class Wait:
         return Leftovers()
 
     def _are_daemons(self, pids: list[int]) -> bool:
-        return all(_is_daemon(pid, self.session) for pid in pids)
+        return all(_is_daemon(pid, self.sessions) for pid in pids)
 
 
 def _excused(pids: list[int]) -> Leftovers:
     return Leftovers(f"killed {names}, which outlived the command" if (names := _names(pids)) else "")
 
 
-def _is_daemon(pid: int, session: int) -> bool:
+def _is_daemon(pid: int, sessions: tuple[int, ...]) -> bool:
     thread = process_tree.living_thread(pid)
     status = process_tree.read_fields(f"/proc/{thread}/status")
     if status.get("State", "Z")[0] == "Z":
         return True
     try:
-        return int(status["NSsid"].split()[-1]) != session and all(
-            _is_silent(thread, each) for each in (1, 2)
-        )
+        has_left = int(status["NSsid"].split()[-1]) not in sessions
+        return has_left and all(_is_silent(thread, each) for each in (1, 2))
     except OSError:
         return False
 

@@ -34,7 +34,7 @@ _PAUSED = Outcome(Cause.LOST, detail="the host paused it, which may have cut a s
 
 
 class Run(ABC):
-    SESSION = 0  # the command's, as the job sees it
+    SESSION = 0  # the one that the command starts in, as the job sees it
 
     def __init__(self, command: bubblewrap.Command, launch: Launch, cgroup: JobCgroup | None) -> None:
         self.init: int | None = None  # the pid of the sandbox's process 1, while it lives
@@ -88,8 +88,8 @@ class Run(ABC):
         report = await self._next_report()
         self._launch.on_last_work()
         if report.startswith("lingering "):
-            self._code = int(report.split()[1])
-            return await self._let_leftovers_finish()
+            self._code, command = map(int, report.split()[1:])
+            return await self._let_leftovers_finish(command)
         return report
 
     async def _starts_again(self, report: str) -> bool:
@@ -183,14 +183,14 @@ class Run(ABC):
             self.logs.add(text)
         return kind in ("left_off", "log")
 
-    async def _let_leftovers_finish(self) -> str:
+    async def _let_leftovers_finish(self, command: int) -> str:
         self.is_lingering = True
         loop, launch = asyncio.get_running_loop(), self._launch
         has_failed = self._code != CHECKPOINT_EXIT_CODE and not self._is_success(self._code)
         thread = ThreadPoolExecutor(1)  # it may take hours, and the loop has only a few
         wait = Wait(
             self._left,
-            self.SESSION,
+            (self.SESSION, command),  # it may have called `setsid`
             self._killed,
             lambda: self._is_held or not launch.may_print(),
             lambda: loop.call_soon_threadsafe(launch.on_last_work),

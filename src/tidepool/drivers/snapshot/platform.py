@@ -11,7 +11,7 @@ from tidepool.model.cpu_features import AVX10_VERSION, EBX, WORDS
 from tidepool.model.platforms import Cpu, Platform
 
 # Raise it when a snapshot gains anything that an earlier release would not restore exactly.
-FORMAT = 2
+FORMAT = 3
 # For tests and local pools: a `Platform` as JSON, which the host claims in place of its own.
 CLAIM = "TIDEPOOL_TEST_PLATFORM"
 OLDEST_LINUX = (5, 15)  # calls.py marks a call in bits of its number that older ones do not ignore

@@ -7,8 +7,8 @@ from tidepool import linux, process_tree
 from tidepool.drivers.interface import Launch
 from tidepool.drivers.sandbox import autogroups, bubblewrap
 from tidepool.drivers.sandbox.cgroups import JobCgroup
+from tidepool.drivers.sandbox.emptied_logs import Logs
 from tidepool.drivers.sandbox.init.supervision import REQUEST
-from tidepool.drivers.sandbox.log_tails import Tails
 from tidepool.drivers.sandbox.run import Run
 from tidepool.drivers.snapshot.layout import REAPER_PID
 from tidepool.model.job import Cause, Outcome
@@ -28,7 +28,7 @@ class SnapshotRun(Run):
         launch: Launch,
         cgroup: JobCgroup | None,
         started: asyncio.Event,
-        tails: Tails,
+        tails: Logs,
     ) -> None:
         """It sets `started` once the job runs, whether afresh or restored."""
         super().__init__(command, launch, cgroup)
@@ -64,15 +64,22 @@ class SnapshotRun(Run):
         """Process 1 has killed all the rest, and waits for our word."""
         if report != f"ended {CHECKPOINT_EXIT_CODE}" or self._outcome(report, "") != _LEFT_OFF:
             return False
-        await asyncio.to_thread(self._tails.note, self.logs)
+        await asyncio.to_thread(self._tails.note_postponed, self.logs)
         self.logs, self._code, self.is_lingering = set(), None, False
         self._reports.send(b"again")
         self._has_ended = False
         self._launch.on_restart()
         return True
 
+    async def _let_leftovers_finish(self, command: int) -> str:
+        if self._code == CHECKPOINT_EXIT_CODE:
+            await asyncio.to_thread(self._tails.postpone, self.logs)
+        return await super()._let_leftovers_finish(command)
+
     def _is_past_saving(self) -> bool:
         """A retry must not start from a command that has already failed."""
+        if self._code == CHECKPOINT_EXIT_CODE:
+            return not self.is_lingering  # until then a restore would forget its logs
         return self._code is not None and not self._is_success(self._code)
 
     def _left(self) -> list[int]:

@@ -187,7 +187,7 @@ class Job:
         has_failed = code not in (*self._success_codes, RESTART_CODE)
         wait = Wait(
             lambda: self.processes.pids()[1:],
-            session,
+            (session,),
             stopped,
             self._is_output_held,
             on_work,

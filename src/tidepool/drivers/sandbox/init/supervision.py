@@ -12,7 +12,7 @@ import resource
 import time
 
 from tidepool.drivers.sandbox.init import seccomp, sleeper
-from tidepool.drivers.sandbox.init.exits import Exits
+from tidepool.drivers.sandbox.init.exits import RESTART_CODE, Exits
 from tidepool.drivers.sandbox.init.procfs import is_alive, read_proc
 
 TYPE_CHECKING = False  # importing `typing` would slow every start, and so would the enums of `signal`
@@ -159,7 +159,7 @@ def _fork(child: "Callable[[], object]") -> int:
 
 
 def start(become: "Callable[[], object]", oom_score: int, fork: "Fork" = _fork) -> int:
-    """None of the job's code runs before this process has withdrawn."""
+    """In an empty sandbox. None of the job's code runs before this process has withdrawn."""
 
     def child() -> None:
         try:
@@ -170,6 +170,7 @@ def start(become: "Callable[[], object]", oom_score: int, fork: "Fork" = _fork) 
             os._exit(127)
 
     awaited, go_on = os.pipe()
+    seccomp.libc.prctl(PR_SET_DUMPABLE, 1, 0, 0, 0)  # once withdrawn, it may not even write its own score
     adjust_oom_score(oom_score)
     job = fork(child)
     withdraw()
@@ -235,6 +236,12 @@ def _kept_code(job: int, reaper: int) -> int | None:
     return os.waitstatus_to_exitcode(int(fields[-1])) if fields else None
 
 
+def _report_lingering(job: int, code: int, exits: Exits) -> None:
+    if (meant := exits.meant(code)) == code == RESTART_CODE:
+        exits.forget()  # the command has passed it on, so what is left may be saved
+    report(f"lingering {meant} {job}")
+
+
 def watch(
     job: int, exits: Exits, is_watched: bool, serve: "Callable[[], object]" = int, reaper: int = 0
 ) -> str:
@@ -242,7 +249,7 @@ def watch(
     code, kept, is_finished, began = None, None, False, time.monotonic()
     while code is None:
         if reaper and kept is None and (kept := _kept_code(job, reaper)) is not None:
-            report(f"lingering {exits.meant(kept)}")
+            _report_lingering(job, kept, exits)
         if is_from_outside(info := signal.sigwaitinfo(AWAITED)):
             return f"signalled {info.si_signo}"
         if kept is not None and (info.si_signo, info.si_pid) == (FINISH, 0):
@@ -251,7 +258,7 @@ def watch(
         if (code := reap(job)) is None:
             serve()
     if kept is None and has_children():
-        report(f"lingering {exits.meant(kept := code)}")
+        _report_lingering(job, kept := code, exits)
     while kept is not None and not is_finished:
         serve()
         if is_from_outside(info := signal.sigwaitinfo(AWAITED)):
