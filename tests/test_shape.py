@@ -29,7 +29,7 @@ IN_A_JOB = "tidepool.client.executor.job"  # which has another name there
 CORES = ("model", "policy", "broker.core", "broker.replication.cold_start", "site.controller", "host.core")
 # Each folder, with the folders beside it that it must not import.
 APART = {
-    "drivers.sandbox": ("drivers.exit", "drivers.vm"),
+    "drivers.sandbox": ("drivers.exit", "drivers.snapshot", "drivers.vm"),
     "drivers.exit": ("drivers.snapshot", "drivers.vm"),
     "drivers.snapshot": ("drivers.vm",),
     "drivers.vm": ("drivers.snapshot",),
@@ -140,6 +140,21 @@ def test_a_subfolder_keeps_apart_from_its_neighbours(folder):
         if any(is_under(other, f"tidepool.{each}") for each in APART[folder])
     ]
     assert not wrong
+
+
+def test_an_instance_knows_the_drivers_only_by_their_interface():
+    instance = [module for module in MODULES if is_under(module, "tidepool.host.instance")]
+    known = {other for module in instance for other in ours_in(module) if is_under(other, "tidepool.drivers")}
+    assert known == {"tidepool.drivers.interface"}
+
+
+def test_a_host_never_asks_for_a_jobs_kind():
+    asking = re.compile(r"spec\.(snapshots|saves_at_exit|runtime|checkpoint)\b")
+    kinds = {"tidepool.model.spec.VM", "tidepool.model.spec.EXIT"}
+    hosts = [module for module in MODULES if is_under(module, "tidepool.host")]
+    assert [
+        each for each in hosts if asking.search(MODULES[each].read_text()) or kinds & imports_of(each)
+    ] == []
 
 
 def test_every_folder_says_what_it_is_for_and_is_small_enough_to_read():

@@ -5,7 +5,7 @@ import threading
 
 import pytest
 
-from tidepool.drivers.sandbox.spool_file import SpoolFile
+from tidepool.files.spool_file import SpoolFile
 from tidepool.host.instance.output import Spool
 from tidepool.host.lending import owner
 from tidepool.host.servers.memory import Known, Memory

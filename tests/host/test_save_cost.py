@@ -9,7 +9,6 @@ import pytest
 
 from tidepool.drivers.exit.runtime import ProcessRuntime
 from tidepool.drivers.interface import Launch, SafePoint, Use
-from tidepool.drivers.sandbox.guards import usage
 from tidepool.drivers.sandbox.looks import LookFolder
 from tidepool.host.instance.cost import CostMeter
 from tidepool.model.spec import JobSpec
@@ -90,7 +89,7 @@ def test_a_wait_for_a_core_counts_only_as_far_as_the_agent_worked(tmp_path):
 def test_so_does_its_wait_while_its_last_checkpoint_is_sent(monkeypatch):
     sending = 0.0
     monkeypatch.setattr(time, "process_time", lambda: sending)
-    monkeypatch.setattr(usage, "waits_for_cores", lambda _: {"2": sending})
+    monkeypatch.setattr("tidepool.host.instance.cost.waits_for_cores", lambda _: {"2": sending})
     meter = CostMeter(LookFolder(), JobSpec(("true",)))
     meter.taken(1.0)
     meter.shared_cpu([2])
@@ -102,7 +101,7 @@ def test_so_does_its_wait_while_its_last_checkpoint_is_sent(monkeypatch):
 async def test_so_does_the_wait_for_a_rehearsal_of_a_process_that_ends_before_the_next_capture(monkeypatch):
     use, waits = Use(), {"2": 3.0}
     monkeypatch.setattr(time, "process_time", float)
-    monkeypatch.setattr(usage, "waits_for_cores", lambda _: dict(waits))
+    monkeypatch.setattr("tidepool.host.instance.cost.waits_for_cores", lambda _: dict(waits))
     monkeypatch.setattr("tidepool.host.instance.cost.LOOK_GAPS", [0.01])
     meter = CostMeter(LookFolder(), JobSpec(("true",)), use=use)
     asyncio.get_running_loop().call_soon(setattr, use, "rehearsing_seconds", 3.0)

@@ -4,9 +4,9 @@ import subprocess
 
 import pytest
 
-from tidepool.drivers.interface import Launch
+from tidepool.drivers.interface import OUT_OF_MEMORY, Launch
 from tidepool.drivers.sandbox.guards import host_memory
-from tidepool.drivers.sandbox.guards.host_memory import OUT_OF_MEMORY, Killer
+from tidepool.drivers.sandbox.guards.host_memory import Killer
 from tidepool.drivers.sandbox.guards.watch import Watch
 from tidepool.model.job import Cause, Outcome
 from tidepool.model.spec import JobSpec

@@ -4,7 +4,7 @@ import fcntl
 import os
 
 from tidepool.drivers.sandbox.channels import Channels
-from tidepool.drivers.sandbox.spool_file import SpoolFile, last_mark
+from tidepool.files.spool_file import SpoolFile, last_mark
 
 
 def test_a_save_and_the_end_take_every_packet_that_waits_in_the_pipe(tmp_path):

@@ -11,11 +11,10 @@ import pytest
 from tidepool.checkpoint.capture.held import Limits
 from tidepool.checkpoint.capture.tracker import Tracker
 from tidepool.checkpoint.tree import remove_tree
-from tidepool.drivers.interface import Declined, Launch, SafePoint
+from tidepool.drivers.interface import CaptureOrder, Declined, Launch, SafePoint
 from tidepool.drivers.snapshot.proof import VirtualFileInMemory
 from tidepool.drivers.snapshot.rehearsal import rehearse
 from tidepool.drivers.snapshot.runtime import SnapshotRuntime
-from tidepool.host.instance.saving import capture_of
 from tidepool.model.job import Cause, Outcome
 from tidepool.model.spec import JobSpec
 
@@ -85,7 +84,8 @@ class Job:
             self.sandbox.set_due(True)
             try:
                 await self.sandbox.next_event()
-                capture, essentials = capture_of(tracker, None, Limits(), await self.sandbox.freeze())
+                frozen, order = await self.sandbox.freeze(), CaptureOrder(tracker, None, Limits())
+                capture, essentials = SnapshotRuntime().capture(self.launch, frozen, order)
             finally:
                 self.sandbox.set_due(False)
                 await self.sandbox.resume()

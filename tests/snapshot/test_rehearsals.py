@@ -9,7 +9,7 @@ from contextlib import ExitStack
 import pytest
 
 from tidepool import process_tree
-from tidepool.drivers.interface import Declined
+from tidepool.drivers.interface import Declined, Disturbed
 from tidepool.drivers.snapshot import plan, progress, rehearsal
 from tidepool.drivers.snapshot.memory.filler import Filler
 from tidepool.model.job import Cause, Outcome
@@ -77,7 +77,7 @@ async def test_a_rehearsal_that_is_killed_is_not_held_against_the_snapshot(start
                 process_tree.send_signal(pid, signal.SIGKILL)
 
     monkeypatch.setattr(Filler, "_serve", kill_it)
-    with pytest.raises(rehearsal.Disturbed):
+    with pytest.raises(Disturbed):
         await job.rehearse()
 
 

@@ -6,8 +6,8 @@ import time
 from dataclasses import replace
 
 from tests.vm.test_vm_endings import RUNTIME, finish, prepare, pytestmark  # noqa: F401
+from tidepool.drivers.interface import Awaited
 from tidepool.drivers.sandbox import own_files
-from tidepool.drivers.sandbox.leftovers import Awaited
 from tidepool.model.job import Cause, Outcome
 
 # ruff: noqa: F811

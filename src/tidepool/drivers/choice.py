@@ -1,18 +1,31 @@
 """All of a host's runtimes behind one interface. Each job gets the one that it names."""
 
 import os
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Mapping
 from contextlib import AbstractAsyncContextManager
 from pathlib import Path
 
 from msgspec.structs import replace
 
+from tidepool.checkpoint.capture.tracker import Capture
+from tidepool.checkpoint.tables.manifest import Manifest
+from tidepool.checkpoint.virtual_files import Pieces
 from tidepool.drivers.exit.runtime import ProcessRuntime
-from tidepool.drivers.interface import Launch, Runtime, Sandbox
+from tidepool.drivers.interface import (
+    CaptureOrder,
+    Launch,
+    OutputPositions,
+    Restored,
+    Runtime,
+    Sandbox,
+    Source,
+    StateFolder,
+)
 from tidepool.drivers.sandbox import memory_folders
 from tidepool.drivers.sandbox.guards.host_disk import FASTEST_MEMORY_FILL_BYTES_A_SECOND, HostDisk
 from tidepool.drivers.snapshot.runtime import SnapshotRuntime
 from tidepool.drivers.vm.runtime import VmRuntime
+from tidepool.files.cursor import Place
 from tidepool.model.flavours import Vms
 from tidepool.model.fleet import Offer
 from tidepool.model.spec import VM, JobSpec
@@ -41,10 +54,33 @@ class Runtimes:
     async def probe(self, folder: Path) -> None:
         await self._process.probe(folder)
 
+    def folder_in_memory(self, spec: JobSpec, size: int) -> StateFolder | None:
+        return self._for(spec).folder_in_memory(spec, size)
+
     async def lay_inputs(
         self, spec: JobSpec, directory: Path, unpack: Callable[[Path], Awaitable[None]]
     ) -> None:
         await self._for(spec).lay_inputs(spec, directory, unpack)
+
+    async def restore(self, spec: JobSpec, directory: Path, source: Source) -> Restored:
+        return await self._for(spec).restore(spec, directory, source)
+
+    def capture(
+        self, launch: Launch, still: OutputPositions, order: CaptureOrder
+    ) -> tuple[Capture, Mapping[str, Pieces]]:
+        return self._for(launch.spec).capture(launch, still, order)
+
+    async def rehearse(self, launch: Launch, manifest: Manifest, essentials: Mapping[str, Pieces]) -> None:
+        await self._for(launch.spec).rehearse(launch, manifest, essentials)
+
+    def live_folders(self, launch: Launch) -> dict[str, Path]:
+        return self._for(launch.spec).live_folders(launch)
+
+    def is_given(self, launch: Launch, outside: bytes) -> bool:
+        return self._for(launch.spec).is_given(launch, outside)
+
+    def place_of(self, launch: Launch, outside: bytes) -> Place | None:
+        return self._for(launch.spec).place_of(launch, outside)
 
     def job_files(self, launch: Launch) -> AbstractAsyncContextManager[Path]:
         return self._for(launch.spec).job_files(launch)

@@ -1,32 +1,52 @@
-"""What the agent needs from a way of running jobs. Whatever the runtime, a job's state is one directory.
+"""All that a host knows of the drivers, each of which runs, captures and restores one kind of job.
 
+A job's state is a directory. A snapshot also has virtual files, such as its memory, which are never in it.
+
+    await runtime.lay_inputs(...)  # or `restore`
     sandbox = await runtime.start(launch)
     try:
         while isinstance(event := await sandbox.next_event(), SafePoint):
-            while positions := await sandbox.freeze():
-                ...  # capture launch.directory
+            while still := await sandbox.freeze():
+                capture, essentials = runtime.capture(launch, still, order)  # on a thread
                 if await sandbox.stayed_frozen():
                     break  # only now is the capture good
             await sandbox.resume()
+            ...  # seal the capture, and `rehearse` it
     finally:
         await sandbox.kill()
 
-Call everything from the main thread's event loop: a sandbox dies with the thread that started it.
+Call whatever is async from the main thread's event loop: a sandbox dies with the thread that started it.
 """
 
+import time
 from collections.abc import Awaitable, Callable, Mapping
 from contextlib import AbstractAsyncContextManager
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Protocol
 
+from tidepool import process_tree
+from tidepool.checkpoint.capture.held import Limits
+from tidepool.checkpoint.capture.tracker import Capture, Tracker
+from tidepool.checkpoint.tables.manifest import Manifest
 from tidepool.checkpoint.virtual_files import Extract, Pieces, VirtualFile
-from tidepool.drivers.sandbox.leftovers import Awaited
-from tidepool.drivers.sandbox.looks import LookFolder
+from tidepool.drivers.sandbox.looks import LookFolder as LookFolder
+from tidepool.drivers.traits import traits_of as traits_of
+from tidepool.files.cursor import Place
 from tidepool.model.ids import JobId
-from tidepool.model.job import Outcome
+from tidepool.model.job import Cause, Checkpoint, Outcome
 from tidepool.model.platforms import Platform
 from tidepool.model.spec import JobSpec, Resources
+
+OUT_OF_MEMORY = Outcome(Cause.LOST, detail="the host ran out of memory")
+
+
+@dataclass(frozen=True)
+class Awaited:
+    """The processes that keep a job going after its command's end."""
+
+    names: str = ""
+    is_stuck: bool = False  # they hardly compute, and the job will fail unless they end
 
 
 @dataclass
@@ -36,7 +56,7 @@ class Gauge:
 
 @dataclass
 class Use:
-    """In bytes, as last measured."""
+    """What a job uses, as last measured. Sizes are in bytes."""
 
     memory: int = 0  # without the directory's
     directory: int = 0
@@ -52,8 +72,13 @@ class Use:
     saving_seconds: float = 0.0  # that the job has lost
     # The memory that it takes now, with any directory that is there. It blocks, and is set once the job runs.
     measure: Callable[[], int] | None = None
-    pids: Callable[[], list[int]] = list  # likewise
+    pids: Callable[[], list[int]] = list  # of the sandbox, once the job runs
     own_pids: Callable[[], list[int]] = list  # without the sandbox's
+
+    def note_cpu(self, pids: list[int]) -> None:
+        """Parents must come first, so that a child which is collected meanwhile does not count twice."""
+        used = self.ended_cpu_seconds + sum(map(process_tree.cpu_seconds, pids))
+        self.cpu_seconds, self.cpu_noted_at = max(used, self.cpu_seconds), time.monotonic()
 
 
 @dataclass
@@ -74,11 +99,11 @@ class Launch:
     stdout: Path  # made if missing, and only ever appended to
     stderr: Path
     software: Path | None = None  # the spec's, unpacked; shared with other jobs, so never written
-    data: dict[str, Path] = field(default_factory=dict)  # likewise, by name
-    container: Path | None = None  # likewise, as in `files/containers.py`
+    data: dict[str, Path] = field(default_factory=dict)  # by name, and shared as `software` is
+    container: Path | None = None  # shared too, and laid out as in `files/containers.py`
     mounted_excess: int = 0  # what their small files take beyond the room for them; it counts as the job's
     control_files: dict[str, bytes] = field(default_factory=dict)  # for a runtime that builds on another
-    devices: tuple[Path, ...] = ()  # likewise
+    devices: tuple[Path, ...] = ()  # that such a runtime lets into the sandbox
     makes_offers: bool = False  # a VM's monitor does. What a job writes to TIDEPOOL_FD is answered at once.
     disk_used: Gauge = field(default_factory=Gauge)  # as last measured against its limit
     use: Use = field(default_factory=Use)
@@ -92,9 +117,7 @@ class Launch:
     on_last_work: Callable[[], object] = int  # the command has ended, or what it left has worked since
     on_waiting: Callable[[Awaited], object] = bool  # for what outlives the command, at each change
     on_restart: Callable[[], object] = int  # after exit 85, under snapshots
-    carried: VirtualFile | None = (
-        None  # what the snapshot in `directory` has beside it, until the first event
-    )
+    carried: VirtualFile | None = None  # of the snapshot in `directory`, until the first event
 
 
 @dataclass(frozen=True)
@@ -121,6 +144,47 @@ class Declined(Exception):
     def __init__(self, reason: str, output: OutputPositions | None = None) -> None:
         super().__init__(reason)
         self.output = output  # so far, which may still be uploaded
+
+
+class Disturbed(Exception):
+    """The host spoilt the rehearsal, which says nothing of the snapshot."""
+
+
+@dataclass(frozen=True)
+class CaptureOrder:
+    tracker: Tracker  # of the launch's directory
+    base: Checkpoint | None  # that the holders have; None if everything must be held
+    limits: Limits
+    draft: Checkpoint | None = None  # that a peer has; then only what has changed since need be held
+    looks_for_rot: bool = False  # a file that has changed with no new time stamp is then a fault of the disk
+
+
+@dataclass(frozen=True)
+class Source:
+    """A checkpoint to restore, wherever it is. A driver calls one of the two functions, once."""
+
+    platform: Platform | None  # set if it is a snapshot
+    unpack: Callable[[Path], Awaitable[None]]  # into an empty folder
+    unpack_snapshot: Callable[[Path], Awaitable[VirtualFile]]  # all but its virtual files, which it lends
+
+
+@dataclass(frozen=True)
+class Restored:
+    carried: VirtualFile | None = None  # for the `Launch`
+    is_converted: bool = (
+        False  # the directory is not laid out as the checkpoint was, so is no base for deltas
+    )
+
+
+class StateFolder(Protocol):
+    """Has a job's directory in memory. Its methods block."""
+
+    directory: Path
+
+    def require_intact(self) -> None:
+        """Raises an `OSError` if another program may have deleted any of it."""
+
+    def remove(self) -> None: ...
 
 
 @dataclass(frozen=True)
@@ -171,10 +235,36 @@ class Runtime(Protocol):
     async def probe(self, folder: Path) -> None:
         """Tries a sandbox under the agent's private `folder`. Raises a TidepoolError that names the fix."""
 
+    def folder_in_memory(self, spec: JobSpec, size: int) -> StateFolder | None:
+        """Returns None unless the directory can grow to `size` there with no write refused."""
+
     async def lay_inputs(
         self, spec: JobSpec, directory: Path, unpack: Callable[[Path], Awaitable[None]]
     ) -> None:
         """Makes the empty `directory` a new job's state. `unpack` writes the inputs into an empty folder."""
+
+    async def restore(self, spec: JobSpec, directory: Path, source: Source) -> Restored:
+        """Makes the empty `directory` the state that a checkpoint holds. `start` revives its processes."""
+
+    def capture(
+        self, launch: Launch, still: OutputPositions, order: CaptureOrder
+    ) -> tuple[Capture, Mapping[str, Pieces]]:
+        """Captures a job that is frozen or has ended, with the essentials for `rehearse`.
+
+        `still` is what `freeze` gave, or the whole output. It blocks, and may raise `Declined`.
+        """
+
+    async def rehearse(self, launch: Launch, manifest: Manifest, essentials: Mapping[str, Pieces]) -> None:
+        """Proves beside the job that a sealed capture can be restored. Raises `Declined` or `Disturbed`."""
+
+    def live_folders(self, launch: Launch) -> dict[str, Path]:
+        """Where the host has each folder that a running job may write, by the path that the job sees."""
+
+    def is_given(self, launch: Launch, outside: bytes) -> bool:
+        """Whether the job was given that absolute path to read, so a result may link to it. It blocks."""
+
+    def place_of(self, launch: Launch, outside: bytes) -> Place | None:
+        """Where the host has that path of the job's data or software, if it may be read there. It blocks."""
 
     def job_files(self, launch: Launch) -> AbstractAsyncContextManager[Path]:
         """Lends a folder with the files of a job that has ended. Entering it may change the directory."""

@@ -15,6 +15,7 @@ from tidepool.checkpoint.tree import remove_tree
 from tidepool.drivers.exit.sandbox import ProcessSandbox
 from tidepool.drivers.interface import Launch, Sandbox
 from tidepool.drivers.sandbox import bubblewrap, freezer
+from tidepool.drivers.sandbox.runtime import BaseRuntime
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import JobId
 from tidepool.model.job import Cause, Outcome
@@ -42,7 +43,7 @@ HOLDING_FIX = (
 )
 
 
-class ProcessRuntime:
+class ProcessRuntime(BaseRuntime):
     """Implements `Runtime`."""
 
     async def probe(self, folder: Path) -> None:

@@ -16,7 +16,7 @@ from contextlib import ExitStack
 from pathlib import Path
 
 from tidepool.drivers.interface import OutputPositions
-from tidepool.drivers.sandbox.spool_file import SpoolFile
+from tidepool.files.spool_file import SpoolFile
 
 READ_BYTES = 1 << 16
 BURST_CPU_SECONDS = 0.005  # the thread runs at the agent's priority, so it rests after this much work

@@ -38,7 +38,7 @@ class LookFolder:
         self._own_files = 0
 
     def open(self, path: str) -> None:
-        """Before the job starts."""
+        """Call it before the job starts."""
         self.close()
         self._descriptor = os.open(path, os.O_PATH | os.O_DIRECTORY)
         self._own_files = self._files()
@@ -62,6 +62,9 @@ class LookFolder:
             with suppress(OSError):
                 return os.lstat(LINK, dir_fd=self._descriptor).st_atime
         return 0.0
+
+    def watch(self) -> "Looks":
+        return Looks(self)
 
     def has_strays(self) -> bool:
         """Files there would be memory that no limit counts."""

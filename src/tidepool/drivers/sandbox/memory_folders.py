@@ -15,7 +15,7 @@ from pathlib import Path
 from tidepool.checkpoint.tree import remove_tree
 from tidepool.drivers.sandbox.bubblewrap import give_to_jobs
 from tidepool.drivers.sandbox.folders import walk
-from tidepool.drivers.snapshot.layout import IMAGE
+from tidepool.model.job_paths import SNAPSHOT_IMAGE
 
 ROOT = Path("/dev/shm")
 _PREFIX = "tidepool-job-"
@@ -60,7 +60,7 @@ class MemoryFolder:
         if now > searched_at + LONGEST_CLEANING_SECONDS:
             for folder in folders:
                 os.utime(folder, (0, 0))
-        ours = str(self.directory / IMAGE) if self.has_image else None
+        ours = str(self.directory / SNAPSHOT_IMAGE) if self.has_image else None
         return any(
             stat.S_ISDIR(status.st_mode) and status.st_ctime >= searched_at and path != ours
             for path, status in walk(self.directory)

@@ -1,9 +1,9 @@
 """The names that the agent and a snapshot sandbox's process 1 share. Saved snapshots depend on them."""
 
-from tidepool.model.job_paths import SCRATCH_FOLDERS, WORK
+from tidepool.model.job_paths import SCRATCH_FOLDERS, SNAPSHOT_IMAGE, WORK
 
 FOLDERS = {"work": WORK, **SCRATCH_FOLDERS}  # of the state, as seen inside
-IMAGE = "image"  # of the state too: CRIU's files and our records. It is empty while there are no processes.
+IMAGE = SNAPSHOT_IMAGE  # has CRIU's files and our records. It is empty while there are no processes.
 RECORDS, HOST_NAME = "records.json", "host-name"  # in that
 REHEARSAL = "rehearsal"  # in the image of a rehearsal alone, for engine/edits/rehearsals.h
 REAPER, REAPER_PID = "/run/tidepool-files/reaper", 299  # lower pids are ours, and higher ones the job's

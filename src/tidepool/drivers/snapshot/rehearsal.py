@@ -14,7 +14,7 @@ from tidepool.checkpoint.restore.hollow import Hollow
 from tidepool.checkpoint.tables.manifest import Manifest
 from tidepool.checkpoint.tree import remove_tree
 from tidepool.checkpoint.virtual_files import Pieces
-from tidepool.drivers.interface import Declined, Gauge, Launch, Use
+from tidepool.drivers.interface import Declined, Disturbed, Gauge, Launch, Use
 from tidepool.drivers.sandbox.looks import LookFolder
 from tidepool.drivers.snapshot import layout, plan
 from tidepool.drivers.snapshot.run import REHEARSED
@@ -25,10 +25,6 @@ from tidepool.model.platforms import ANYWHERE
 from tidepool.tasks import in_thread, uninterrupted
 
 MANY_NAMES = 2000  # of more, only those are made that the image may refer to
-
-
-class Disturbed(Exception):
-    """The host spoilt the rehearsal, which says nothing of the snapshot."""
 
 
 async def rehearse(launch: Launch, manifest: Manifest, essentials: Mapping[str, Pieces]) -> None:

@@ -2,22 +2,36 @@
 
 import asyncio
 import shutil
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Mapping
 from contextlib import AbstractAsyncContextManager, nullcontext
 from pathlib import Path
 
-from tidepool.drivers.interface import Launch, Sandbox
-from tidepool.drivers.snapshot import old_logs, proof
+from tidepool.checkpoint.capture.tracker import Capture
+from tidepool.checkpoint.tables.manifest import Manifest
+from tidepool.checkpoint.virtual_files import Pieces
+from tidepool.drivers.interface import (
+    CaptureOrder,
+    Frozen,
+    Launch,
+    OutputPositions,
+    Restored,
+    Sandbox,
+    Source,
+)
+from tidepool.drivers.sandbox.runtime import BaseRuntime
+from tidepool.drivers.snapshot import layout, old_logs, plan, proof, rehearsal
+from tidepool.drivers.snapshot.capture import add_processes, declining_if_too_large
 from tidepool.drivers.snapshot.platform import has_been_upgraded, this_platform
 from tidepool.drivers.snapshot.sandbox import SnapshotSandbox
 from tidepool.drivers.snapshot.watched_sandbox import WatchedSandbox
 from tidepool.engine.source import NoEngine
 from tidepool.model.errors import Code, TidepoolError
+from tidepool.model.job_paths import WORK
 from tidepool.model.spec import JobSpec
-from tidepool.tasks import uninterrupted
+from tidepool.tasks import in_thread, uninterrupted
 
 
-class SnapshotRuntime:
+class SnapshotRuntime(BaseRuntime):
     """Implements `Runtime`."""
 
     async def probe(self, folder: Path) -> None:
@@ -32,6 +46,31 @@ class SnapshotRuntime:
     ) -> None:
         (directory / "work").mkdir()
         await unpack(directory / "work")
+
+    async def restore(self, spec: JobSpec, directory: Path, source: Source) -> Restored:
+        if not source.platform:  # a checkpoint of files, from before the job took snapshots
+            await self.lay_inputs(spec, directory, source.unpack)
+            return Restored(is_converted=True)
+        carried = await source.unpack_snapshot(directory)
+        await in_thread(plan.make_state, directory, carried)
+        return Restored(carried)
+
+    def capture(
+        self, launch: Launch, still: OutputPositions, order: CaptureOrder
+    ) -> tuple[Capture, Mapping[str, Pieces]]:
+        if not isinstance(still, Frozen):  # the job has ended
+            return super().capture(launch, still, order)
+        with declining_if_too_large():
+            capture, _ = super().capture(launch, still, order)
+            return capture, add_processes(capture, still)
+
+    async def rehearse(self, launch: Launch, manifest: Manifest, essentials: Mapping[str, Pieces]) -> None:
+        if essentials:
+            await rehearsal.rehearse(launch, manifest, essentials)
+
+    def live_folders(self, launch: Launch) -> dict[str, Path]:
+        work = launch.spec.work
+        return {work if at == WORK else at: launch.directory / name for name, at in layout.FOLDERS.items()}
 
     def job_files(self, launch: Launch) -> AbstractAsyncContextManager[Path]:
         return nullcontext(launch.directory / "work")

@@ -13,6 +13,7 @@ from pathlib import Path
 from tidepool.checkpoint.tree import is_there
 from tidepool.drivers.exit.runtime import ProcessRuntime
 from tidepool.drivers.interface import Launch, Sandbox
+from tidepool.drivers.sandbox.runtime import BaseRuntime
 from tidepool.drivers.vm import qemu, self_test
 from tidepool.drivers.vm.sandbox import MIB, VmSandbox, monitors_launch
 from tidepool.model.flavours import Flavour
@@ -25,7 +26,7 @@ SALVAGE_SECONDS = 600.0
 SALVAGE_BYTES_A_SECOND = 5 * MIB
 
 
-class VmRuntime:
+class VmRuntime(BaseRuntime):
     """Implements `Runtime`. Unless `kvm` is set, it never opens /dev/kvm."""
 
     def __init__(self, kvm: bool = False) -> None:

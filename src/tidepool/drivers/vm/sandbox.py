@@ -10,10 +10,9 @@ from pathlib import Path
 
 import msgspec
 
-from tidepool.drivers.interface import Launch, OutputPositions, SafePoint, Sandbox
+from tidepool.drivers.interface import Awaited, Launch, OutputPositions, SafePoint, Sandbox
 from tidepool.drivers.sandbox import bubblewrap, own_files
 from tidepool.drivers.sandbox.emptied_logs import patterns_of
-from tidepool.drivers.sandbox.leftovers import Awaited
 from tidepool.drivers.sandbox.life import naming_the_killed
 from tidepool.drivers.vm import guest_files, qemu
 from tidepool.model.flavours import QEMU_MEMORY_BYTES, Flavour

@@ -8,7 +8,6 @@ from weakref import WeakKeyDictionary
 
 import msgspec
 
-from tidepool.drivers.snapshot.layout import FOLDERS
 from tidepool.host.inspection.files import NAMES_KEPT_SECONDS, JobFiles, Names
 from tidepool.host.inspection.processes import Meter
 from tidepool.host.instance.workplace import Workplace
@@ -17,7 +16,6 @@ from tidepool.host.tasks import Spawn
 from tidepool.model.errors import Code, Subcode, TidepoolError
 from tidepool.model.host_messages import Inspect, Inspected
 from tidepool.model.ids import JobId
-from tidepool.model.job_paths import SCRATCH_FOLDERS, WORK
 from tidepool.model.live import Answer
 from tidepool.model.problem import Problem
 from tidepool.tasks import in_thread
@@ -93,18 +91,13 @@ class Inspector:
 
 def _answer(order: Inspect, place: Workplace, line: _Line) -> Answer:
     if order.question.folder:
-        return Answer(folder=_files(place).list(order.epoch, order.question.folder, line.names))
+        return Answer(folder=_files(place, order.epoch).list(order.epoch, order.question.folder, line.names))
     if order.question.file:
-        return Answer(file=_files(place).read(order.epoch, order.question.file))
+        return Answer(file=_files(place, order.epoch).read(order.epoch, order.question.file))
     return Answer(
         processes=line.meter.measure(place.launch(order.epoch), place.used(), order.question.totals_only)
     )
 
 
-def _files(place: Workplace) -> JobFiles:
-    spec = place.order.spec
-    if spec.snapshots:
-        roots = {spec.work if at == WORK else at: place.directory / name for name, at in FOLDERS.items()}
-    else:
-        roots = {spec.work: place.directory} | {at: place.scratch / x for x, at in SCRATCH_FOLDERS.items()}
-    return JobFiles(roots, spec.work)
+def _files(place: Workplace, epoch: int) -> JobFiles:
+    return JobFiles(place.services.runtime.live_folders(place.launch(epoch)), place.order.spec.work)

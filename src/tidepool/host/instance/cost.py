@@ -5,15 +5,16 @@ The work that a job goes on doing between a checkpoint's falling due and its not
 """
 
 import asyncio
+import os
 import threading
 import time
+from contextlib import suppress
 from math import inf
+from pathlib import Path
 
 from msgspec.structs import replace
 
-from tidepool.drivers.interface import Use
-from tidepool.drivers.sandbox.guards import usage
-from tidepool.drivers.sandbox.looks import LookFolder, Looks
+from tidepool.drivers.interface import LookFolder, Use, traits_of
 from tidepool.model.job import SaveCost
 from tidepool.model.spec import JobSpec
 from tidepool.tasks import in_thread
@@ -26,13 +27,25 @@ LOOK_GAPS = [0.5 * 1.2**step for step in range(22)]  # seconds, after a capture
 QUIET_SHARE = 0.05  # of a core
 
 
+def waits_for_cores(pids: list[int]) -> dict[str, float]:
+    """For each thread, the seconds for which it has been ready to run while something else ran."""
+    waits = {}
+    for pid in pids:
+        with suppress(OSError):
+            for thread in os.listdir(f"/proc/{pid}/task"):
+                waits[thread] = (
+                    int(Path(f"/proc/{pid}/task/{thread}/schedstat").read_bytes().split()[1]) / 1e9
+                )
+    return waits
+
+
 class CostMeter:
     def __init__(
         self, looks: LookFolder, spec: JobSpec, origin: SaveCost | None = None, use: Use | None = None
     ) -> None:
         self._use = use or Use()
-        self._looks = Looks(looks)
-        self._is_asked = not spec.snapshots
+        self._looks = looks.watch()
+        self._is_asked = not traits_of(spec).stops_on_demand
         self._due_at: float | None = None
         self._quickest_answer = inf
         self._saves_unasked = False
@@ -43,7 +56,7 @@ class CostMeter:
         self._waits: dict[str, float] = {}
         self._waited = self._shared = 0.0  # since the last capture
         self._worked_before, self._lock = self._worked(), threading.RLock()
-        self.can_be_saved = spec.snapshots  # or it has looked for TIDEPOOL_DUE, or reached a safe point
+        self.can_be_saved = not self._is_asked  # or it has looked for TIDEPOOL_DUE, or reached a safe point
 
     def falls_due(self) -> None:
         """Call just before the job is told."""
@@ -67,7 +80,7 @@ class CostMeter:
         self._looks.forget()
 
     def shared_cpu(self, pids: list[int]) -> float:
-        """Call after `taken`. It blocks."""
+        """The job's wait for cores that saving used since the last capture. Call after `taken`. It blocks."""
         self.look(pids)
         with self._lock:
             seconds, self._shared, self._waited, self._worked_before = self._shared, 0.0, 0.0, self._worked()
@@ -75,8 +88,8 @@ class CostMeter:
         return seconds
 
     def look(self, pids: list[int]) -> None:
-        """It blocks. A wait that the agent's work cannot explain is not saving's."""
-        waits = usage.waits_for_cores(pids)
+        """Adds up the job's waits for cores, as far as the agent's own work explains them. It blocks."""
+        waits = waits_for_cores(pids)
         with self._lock:
             before, self._waits = self._waits, waits
             self._waited += sum(max(seconds - before.get(each, 0.0), 0.0) for each, seconds in waits.items())
@@ -86,7 +99,7 @@ class CostMeter:
             self.add(0.0)
 
     async def keep_looking(self) -> None:
-        """While a capture is rehearsed and sent. A process's waits go with it, perhaps before the next."""
+        """Looks while a capture is rehearsed and sent, since a process that ends takes its waits along."""
         for gap in LOOK_GAPS:
             before = self._worked()
             await asyncio.sleep(gap)

@@ -5,7 +5,6 @@ import logging
 from contextlib import AsyncExitStack
 from functools import partial
 
-from tidepool.drivers.sandbox.shown import is_given, place_of
 from tidepool.files.pack import Packed
 from tidepool.files.results import missing_results, pack_results
 from tidepool.host.core import effects, events
@@ -36,8 +35,8 @@ async def upload_end(place: Workplace, order: effects.UploadEnd) -> Ending:
                 files,
                 spec.results,
                 given,
-                partial(is_given, launch),
-                partial(place_of, launch),
+                partial(services.runtime.is_given, launch),
+                partial(services.runtime.place_of, launch),
                 spec.work,
             )
         results = await _upload_results(place, order.epoch, packed, output)
@@ -50,11 +49,16 @@ async def upload_end(place: Workplace, order: effects.UploadEnd) -> Ending:
 
 
 async def unless_a_result_is_missing(place: Workplace, epoch: int, outcome: Outcome) -> Outcome:
-    async with place.reading, place.services.runtime.job_files(launch := place.launch(epoch)) as files:
+    runtime, launch = place.services.runtime, place.launch(epoch)
+    async with place.reading, runtime.job_files(launch) as files:
         return _judge(
             outcome,
             await in_thread(
-                missing_results, files, launch.spec.results, partial(is_given, launch), launch.spec.work
+                missing_results,
+                files,
+                launch.spec.results,
+                partial(runtime.is_given, launch),
+                launch.spec.work,
             ),
         )
 

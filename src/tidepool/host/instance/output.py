@@ -12,7 +12,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from tidepool.drivers.interface import OutputPositions
-from tidepool.drivers.sandbox import spool_file
+from tidepool.files import spool_file
 from tidepool.host.instance.uploads import Uploads
 from tidepool.host.servers.retry import with_retries
 from tidepool.host.servers.vault import VaultClient

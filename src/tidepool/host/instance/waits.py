@@ -5,7 +5,7 @@ from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 
 from tidepool import process_tree
-from tidepool.drivers.sandbox.leftovers import Awaited
+from tidepool.drivers.interface import Awaited
 from tidepool.host.core import events
 from tidepool.host.instance.workplace import Workplace
 from tidepool.tasks import in_thread

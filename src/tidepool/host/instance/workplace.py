@@ -7,10 +7,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from tidepool.checkpoint.virtual_files import VirtualFile
-from tidepool.drivers.interface import Launch, Runtime, Use
-from tidepool.drivers.sandbox import memory_folders
-from tidepool.drivers.sandbox.guards.space import Space
-from tidepool.drivers.sandbox.looks import LookFolder
+from tidepool.drivers.interface import Launch, LookFolder, Runtime, StateFolder, Use, traits_of
 from tidepool.host.core import events
 from tidepool.host.inputs.cache import Inputs, Mounts
 from tidepool.host.instance.output import Spool
@@ -22,7 +19,6 @@ from tidepool.host.tasks import Spawn, Tell
 from tidepool.model.host_messages import Prepare
 from tidepool.model.ids import Ticket, task_of
 from tidepool.model.job import ResourceUse, Stream
-from tidepool.model.spec import VM
 from tidepool.tasks import in_thread
 
 
@@ -46,10 +42,11 @@ class Workplace:
         self.job = order.job
         self.ticket = ticket
         self.order = order
+        self.traits = traits_of(order.spec)
         self.folder = services.work / ticket
         self.directory = self.folder / "state"
         self.memory_room = 0
-        self._in_memory: memory_folders.MemoryFolder | None = None
+        self._in_memory: StateFolder | None = None
         self.use = Use()
         self.looks = LookFolder()
         self.scratch = self.folder / "scratch"
@@ -67,15 +64,15 @@ class Workplace:
         self._checked_reads = ""
         self.borrowed = AsyncExitStack()  # given back when the instance is removed
         self.carried: VirtualFile | None = None
-        self.restoring = AsyncExitStack()  # keeps that readable
+        self.restoring = AsyncExitStack()  # keeps the virtual files readable
         self.borrowed.push_async_exit(self.restoring)
 
     async def make_directory(self, memory_room: int) -> None:
-        """In memory if the core has set some aside, and no write there can be refused."""
+        """Makes it in memory if the core has set some aside, and no write there can be refused."""
         await in_thread(self.folder.mkdir, parents=True)
         most = self.order.record.needs.disk + self.order.spec.extra_disk
-        if memory_room and Space.of(memory_folders.ROOT).beyond(2) >= most:
-            folder = self._in_memory = memory_folders.MemoryFolder(self.order.spec.snapshots)
+        if memory_room and (folder := self.services.runtime.folder_in_memory(self.order.spec, most)):
+            self._in_memory = folder
             self.borrowed.push_async_callback(in_thread, folder.remove)
             self.directory, self.memory_room = folder.directory, memory_room
         else:
@@ -91,7 +88,7 @@ class Workplace:
 
         `reads` is as in `Frozen`. QEMU reads only through the page cache.
         """
-        on_disk = self.order.spec.runtime != VM and (not reads or reads != self._checked_reads)
+        on_disk = not self.traits.has_guest and (not reads or reads != self._checked_reads)
         await self.services.inputs.require_intact(
             self.job, self.mounts, on_disk=on_disk, pids=self.use.own_pids
         )
@@ -100,7 +97,7 @@ class Workplace:
     def used(self) -> ResourceUse:
         """A VM's memory and drive are files here, which say nothing of what its guest uses."""
         cpu = (self.order.record.use or ResourceUse()).cpu_seconds + self.use.cpu_seconds
-        peaks = (0, 0) if self.order.spec.runtime == VM else (self.use.peak_memory, self.use.peak_disk)
+        peaks = (0, 0) if self.traits.has_guest else (self.use.peak_memory, self.use.peak_disk)
         return ResourceUse(*peaks, round(cpu, 2), round(self.use.saving_seconds, 3))
 
     def launch(self, epoch: int) -> Launch:

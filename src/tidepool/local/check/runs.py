@@ -17,9 +17,17 @@ from tidepool.checkpoint.exchange import keep
 from tidepool.checkpoint.restore.pinned import PinnedFiles
 from tidepool.checkpoint.store import CopyStore
 from tidepool.checkpoint.tree import remove_tree
-from tidepool.drivers.interface import Declined, Launch, OutputPositions, Runtime, SafePoint, Sandbox
+from tidepool.drivers.interface import (
+    Awaited,
+    CaptureOrder,
+    Declined,
+    Launch,
+    OutputPositions,
+    Runtime,
+    SafePoint,
+    Sandbox,
+)
 from tidepool.drivers.sandbox.guards.host_disk import HostDisk
-from tidepool.drivers.sandbox.leftovers import Awaited
 from tidepool.drivers.sandbox.shown import is_given
 from tidepool.drivers.sandbox.software_links import laid_entries, lay_links
 from tidepool.drivers.snapshot.plan import make_state
@@ -29,7 +37,6 @@ from tidepool.files.results import pack_results
 from tidepool.files.unpack import unpack
 from tidepool.host.core.residence import most_room
 from tidepool.host.instance.cost import CostMeter
-from tidepool.host.instance.saving import capture_of
 from tidepool.local.check import logs
 from tidepool.model.growth import ceiling
 from tidepool.model.job import Outcome, SaveCost
@@ -312,7 +319,8 @@ class Runner:
                     sandbox.set_due(False)
                 if not (positions := await sandbox.freeze()):
                     return
-                capture, _ = await in_thread(capture_of, tracker, base, Limits(HELD_BYTES), positions)
+                order = CaptureOrder(tracker, base, Limits(HELD_BYTES))
+                capture, _ = await in_thread(self._subject.runtime.capture, self._launch(), positions, order)
                 stack.callback(capture.close)
                 pause, exits = time.monotonic() - paused_at, run.exits
                 heads = await self._heads()

@@ -13,9 +13,7 @@ from typing import NamedTuple
 
 from tidepool import process_tree
 from tidepool.drivers.sandbox import cgroups
-from tidepool.model.job import Cause, Outcome
 
-OUT_OF_MEMORY = Outcome(Cause.LOST, detail="the host ran out of memory")
 KILLERS = (b"earlyoom\n", b"nohang\n")  # systemd-oomd kills whole cgroups, and so process 1
 MARGIN_PERCENT = 2.0
 CORE_KILOBYTES_A_SECOND, FASTEST_KILOBYTES_A_SECOND = 2 << 20, 6 << 20  # of fresh pages

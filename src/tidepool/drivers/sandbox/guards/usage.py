@@ -5,7 +5,6 @@ import re
 import shutil
 import stat
 import subprocess
-import time
 from collections.abc import Iterable, Iterator
 from contextlib import ExitStack, suppress
 from dataclasses import replace
@@ -18,9 +17,8 @@ from tidepool.checkpoint import file_systems
 from tidepool.drivers.interface import Gauge, Launch, Use
 from tidepool.drivers.sandbox import inside
 from tidepool.drivers.sandbox.folders import walk
-from tidepool.drivers.snapshot.layout import IMAGE
 from tidepool.model.job import Cause, Outcome
-from tidepool.model.job_paths import SCRATCH_FOLDERS, SOFTWARE
+from tidepool.model.job_paths import SCRATCH_FOLDERS, SNAPSHOT_IMAGE, SOFTWARE
 from tidepool.model.limits import MAX_FILES
 
 MIB = 1 << 20
@@ -69,13 +67,6 @@ def note_peaks(pids: list[int], launch: Launch) -> None:
     use.peak_disk = max(use.peak_disk, launch.disk_used.bytes)
 
 
-def note_cpu(pids: list[int], use: Use) -> None:
-    """Parents come first, so that a child which is collected meanwhile does not count twice."""
-    ended = use.ended_cpu_seconds
-    use.cpu_seconds = max(ended + sum(map(process_tree.cpu_seconds, pids)), use.cpu_seconds)
-    use.cpu_notes = ((time.monotonic(), use.cpu_seconds), *use.cpu_notes[:1])
-
-
 def memory_taken(bwrap: str, launch: Launch, pids: list[int]) -> int:
     """By all of those processes, and the directory if it is in memory. It judges and notes nothing."""
     apart = replace(launch, use=Use(), disk_used=Gauge())
@@ -83,18 +74,6 @@ def memory_taken(bwrap: str, launch: Launch, pids: list[int]) -> int:
         check_disk(bwrap, apart, pids)
     check_memory(pids, apart)
     return apart.use.memory + apart.use.directory
-
-
-def waits_for_cores(pids: list[int]) -> dict[str, float]:
-    """For each thread, the seconds for which it has been ready to run while something else ran."""
-    waits = {}
-    for pid in pids:
-        with suppress(OSError):
-            for thread in os.listdir(f"/proc/{pid}/task"):
-                waits[thread] = (
-                    int(Path(f"/proc/{pid}/task/{thread}/schedstat").read_bytes().split()[1]) / 1e9
-                )
-    return waits
 
 
 def mapped_for_writing(pids: list[int], work: str) -> int:
@@ -228,7 +207,7 @@ def _entry(status: os.stat_result, path: str) -> Entry:
 
 def _bytes_of(launch: Launch, entries: list[Entry]) -> int:
     distinct = {entry[:2]: entry for entry in entries}.values()
-    image = f"{launch.directory / IMAGE}/"  # the host's, in the job's state
+    image = f"{launch.directory / SNAPSHOT_IMAGE}/"  # the host's, in the job's state
     used = launch.mounted_excess + 512 * sum(
         blocks for *_, blocks, path in distinct if not (path.startswith(image) and launch.spec.snapshots)
     )

@@ -4,7 +4,7 @@ import time
 from math import inf
 from pathlib import Path
 
-from tidepool.drivers.interface import Launch
+from tidepool.drivers.interface import OUT_OF_MEMORY, Launch
 from tidepool.drivers.sandbox import bubblewrap
 from tidepool.drivers.sandbox.cgroups import JobCgroup
 from tidepool.drivers.sandbox.guards import host_memory, usage
@@ -67,7 +67,7 @@ class Watch:
         verdicts = verdict or self._check_unseen_memory(pids), self._check_disk(pids)
         usage.note_peaks(pids, launch)
         verdict = next((x for x in verdicts if x and not (x.used and launch.is_spared(x))), None)
-        usage.note_cpu(pids, launch.use)
+        launch.use.note_cpu(pids)
         if not launch.memory_room:
             launch.use.written = launch.use.ended_written + usage.written(pids)
             is_young = self._age() < MAPPING_SECONDS
@@ -85,7 +85,7 @@ class Watch:
         if self._cgroup:
             return self._cgroup.check()
         # The kernel does not tell an ordinary user whom it killed, so any kill near the job counts.
-        return host_memory.OUT_OF_MEMORY if host_memory.kernel_kills() > self._kernel_kills else None
+        return OUT_OF_MEMORY if host_memory.kernel_kills() > self._kernel_kills else None
 
     def _check_unseen_memory(self, pids: list[int]) -> Outcome | None:
         """Only a cgroup counts the likes of a memory file that no process maps."""
@@ -110,7 +110,7 @@ class Watch:
         if self._launch.memory_room and self._launch.use.directory > NOTICEABLE_BYTES:
             self._killer = self._killer or host_memory.kernel_as_killer()
         self.gap = min(max(gap, SHORTEST_GAP_SECONDS), self._killer.seconds_away() if self._killer else inf)
-        return None if self.gap else host_memory.OUT_OF_MEMORY
+        return None if self.gap else OUT_OF_MEMORY
 
     def _age(self) -> float:
         return time.monotonic() - self._began

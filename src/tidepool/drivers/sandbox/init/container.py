@@ -7,8 +7,8 @@ import ctypes
 import os
 import sys
 
-from tidepool.drivers.sandbox.init.seccomp import libc
-from tidepool.drivers.snapshot.init.privileges import checked, keep_only
+from tidepool.drivers.sandbox.init.capabilities import keep_only
+from tidepool.drivers.sandbox.init.seccomp import checked, libc
 
 NEW_ROOT = "/container"
 _NEW_MOUNTS, _RECURSIVE_BIND, _DETACH = 0x20000, 0x5000, 2

@@ -193,3 +193,10 @@ def _was_interrupted() -> bool:
 
 def _case(value: int, rule: bytes) -> bytes:
     return step(IF_EQUAL, value, 0, len(rule) // 8) + rule
+
+
+def checked(result: int) -> int:
+    """Raises the error of a call to `libc` that failed."""
+    if result < 0:
+        raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
+    return result

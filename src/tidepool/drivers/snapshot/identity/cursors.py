@@ -7,9 +7,8 @@ once a name is removed or added, so this makes them agree again.
 import ctypes
 import os
 
-from tidepool.drivers.sandbox.init.seccomp import libc
+from tidepool.drivers.sandbox.init.seccomp import checked, libc
 from tidepool.drivers.snapshot.init.job import Descriptor
-from tidepool.drivers.snapshot.init.privileges import checked
 
 _GETDENTS, _PIDFD_GETFD = 217, 438
 _TMPFS, _RAMFS = 0x01021994, 0x858458F6

@@ -7,6 +7,7 @@ import time
 from contextlib import suppress
 
 from tidepool.drivers.sandbox.init import seccomp
+from tidepool.drivers.sandbox.init.seccomp import checked
 from tidepool.drivers.snapshot.identity import cursors, table, tasks, walking
 from tidepool.drivers.snapshot.identity.layout import CODE, CODE_SIZE, LOW_CODE, PAGE
 from tidepool.drivers.snapshot.identity.places import Places
@@ -16,7 +17,6 @@ from tidepool.drivers.snapshot.identity.shim import Shim
 from tidepool.drivers.snapshot.identity.worker import Worker
 from tidepool.drivers.snapshot.init.job import Job, write
 from tidepool.drivers.snapshot.init.part import Decline, Part, lasting
-from tidepool.drivers.snapshot.init.privileges import checked
 from tidepool.drivers.snapshot.layout import IDENTITIES, IDENTITY_FOLDER, LOW_SHIM, SHIM
 
 TYPE_CHECKING = False  # importing `typing` would slow every start

@@ -5,9 +5,8 @@ import fcntl
 import os
 import struct
 
-from tidepool.drivers.sandbox.init.seccomp import libc
+from tidepool.drivers.sandbox.init.seccomp import checked, libc
 from tidepool.drivers.snapshot.init.job import Descriptor, Job
-from tidepool.drivers.snapshot.init.privileges import checked
 
 _PIDFD_GETFD, _FIONREAD = 438, 0x541B
 

@@ -6,10 +6,11 @@ import os
 from itertools import tee
 from operator import methodcaller
 
+from tidepool.drivers.sandbox.init.seccomp import checked
 from tidepool.drivers.sandbox.init.supervision import signal
 from tidepool.drivers.snapshot import layout
 from tidepool.drivers.snapshot.init.job import Job, fields, read
-from tidepool.drivers.snapshot.init.privileges import checked, hide
+from tidepool.drivers.snapshot.init.privileges import hide
 
 TYPE_CHECKING = False  # importing `typing` would slow every start
 if TYPE_CHECKING:

@@ -4,10 +4,10 @@ import ctypes
 import os
 import struct
 
-from tidepool.drivers.sandbox.init.seccomp import libc
+from tidepool.drivers.sandbox.init.seccomp import checked, libc
 from tidepool.drivers.snapshot.init.job import Job, read, write
 from tidepool.drivers.snapshot.init.part import Part, lasting
-from tidepool.drivers.snapshot.init.privileges import checked, hide
+from tidepool.drivers.snapshot.init.privileges import hide
 from tidepool.drivers.snapshot.layout import HIDDEN_SCRATCH
 
 _CREATE_NEW = 0o13000  # with no memory reserved, as it may be larger than this host's

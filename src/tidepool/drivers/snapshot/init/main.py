@@ -12,6 +12,7 @@ from functools import partial
 from tidepool.drivers.sandbox.init import seccomp, sleeper
 from tidepool.drivers.sandbox.init import supervision as init
 from tidepool.drivers.sandbox.init.allocations import Allocations
+from tidepool.drivers.sandbox.init.capabilities import keep_only
 from tidepool.drivers.sandbox.init.exits import RESTART_CODE, Exits
 from tidepool.drivers.sandbox.init.procfs import read_proc
 from tidepool.drivers.snapshot.identity import traps
@@ -55,7 +56,7 @@ def start(
         os.setsid()
         seccomp.libc.prctl(PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0)
         write(LAST_PID, last_pid)
-        privileges.keep_only(0)
+        keep_only(0)
         os.nice(nice)
         confinement.limit(0)
         ours, theirs = _socket.socketpair()
@@ -153,7 +154,7 @@ def main(
             snapshots.open()
             identity.note_clocks(snapshots.record_of(identity))
             identity.mount_table()
-        privileges.keep_only(privileges.FOR_ENGINE)
+        keep_only(privileges.FOR_ENGINE)
         refusals.install()
         sleeper.start()
         allocations = Allocations(disk, init.end)

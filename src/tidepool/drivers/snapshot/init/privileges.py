@@ -2,10 +2,9 @@
 
 import ctypes
 import os
-import struct
 import time
 
-from tidepool.drivers.sandbox.init.seccomp import libc
+from tidepool.drivers.sandbox.init.seccomp import checked, libc
 from tidepool.drivers.snapshot.init.job import write
 
 DAC_OVERRIDE, DAC_READ_SEARCH = 1, 2  # for files that the job opened, and then locked against itself
@@ -17,13 +16,6 @@ FOR_ENGINE = sum(
 )
 CLOCKS = (time.CLOCK_MONOTONIC, time.CLOCK_BOOTTIME)
 _NEW_TIME, _DETACH, _NO_SETUID_OR_EXEC = 0x80, 2, 10
-_CAPABILITIES_VERSION = 0x20080522
-
-
-def checked(result: int) -> int:
-    if result < 0:
-        raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
-    return result
 
 
 def hide(mount: str) -> int:
@@ -55,8 +47,3 @@ def set_clocks(readings: "list[int]") -> None:
     write("/proc/self/timens_offsets", "".join(lines))
     with open("/proc/self/ns/time_for_children", "rb", buffering=0) as namespace:
         checked(libc.setns(namespace.fileno(), _NEW_TIME))
-
-
-def keep_only(capabilities: int) -> None:
-    sets = struct.pack("6I", *[capabilities & 0xFFFFFFFF] * 3, *[capabilities >> 32] * 3)
-    checked(libc.capset(struct.pack("Ii", _CAPABILITIES_VERSION, 0), sets))

@@ -18,11 +18,11 @@ from tidepool.drivers.sandbox.init.seccomp import (
     LOAD,
     NATIVE,
     NUMBER,
+    checked,
     libc,
     refusal,
     step,
 )
-from tidepool.drivers.snapshot.init.privileges import checked
 from tidepool.drivers.snapshot.init.socket_options import HINTS, KEPT, OTHERS
 
 _MISSING = {

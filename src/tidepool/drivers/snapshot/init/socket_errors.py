@@ -9,11 +9,10 @@ import struct
 import time
 from contextlib import suppress
 
-from tidepool.drivers.sandbox.init.seccomp import libc
+from tidepool.drivers.sandbox.init.seccomp import checked, libc
 from tidepool.drivers.snapshot.init.borrowing import unread
 from tidepool.drivers.snapshot.init.criu import Crashed
 from tidepool.drivers.snapshot.init.job import read
-from tidepool.drivers.snapshot.init.privileges import checked
 
 _TCP, _REPAIR, _ZEROCOPY_RECEIVE, _INQ = _socket.IPPROTO_TCP, 19, 35, 36
 _ATTACH_FILTER = 26
