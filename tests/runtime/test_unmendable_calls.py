@@ -1,6 +1,5 @@
-"""A 32-bit program never sees a call that a hold has cut short, nor does one where it cannot be mended."""
+"""A 32-bit program never sees a call that a hold has cut short."""
 
-import asyncio
 import errno
 import shutil
 import struct
@@ -9,9 +8,9 @@ from types import SimpleNamespace
 
 import pytest
 
-from tidepool.drivers.interface import Declined, SafePoint
+from tidepool.drivers.interface import SafePoint
 from tidepool.drivers.sandbox import freezer
-from tidepool.drivers.sandbox.freezer import calls, cuts, mending, ptrace
+from tidepool.drivers.sandbox.freezer import calls, cuts, ptrace
 from tidepool.model.job import Cause, Outcome
 
 # One thread offers three times, while another sends to a reader that takes a page every PAUSE microseconds.
@@ -62,19 +61,9 @@ def build(tmp_path):
     return build
 
 
-@pytest.fixture
-def like_arm64(monkeypatch):
-    def ended_call(thread, _):
-        registers = ptrace.registers(thread)
-        return (mending.ended_call(thread, registers), registers[10]) if registers else (calls.Call(), 0)
-
-    monkeypatch.setattr(calls, "CAN_MEND", False)
-    monkeypatch.setattr(cuts, "_ended_call", ended_call)
-
-
 def look_too_early(monkeypatch):
     """So that a thread is held in its transfer."""
-    look = SimpleNamespace(CAN_MEND=True, current=lambda *_: calls.Call("futex", (0,) * 6))
+    look = SimpleNamespace(current=lambda *_: calls.Call("futex", (0,) * 6))
     monkeypatch.setattr(freezer, "calls", look)
 
 
@@ -82,16 +71,13 @@ async def freeze_at_each_offer(job):
     """How it ended, and how many captures would have counted."""
     saved = 0
     while isinstance(event := await job.sandbox.next_event(), SafePoint):
-        try:
-            saved += bool(await job.sandbox.freeze() and await job.sandbox.stayed_frozen())
-        except Declined:
-            await asyncio.sleep(0)
+        saved += bool(await job.sandbox.freeze() and await job.sandbox.stayed_frozen())
         await job.sandbox.resume()
     return event, saved
 
 
 @pytest.mark.parametrize("way", WAYS)
-async def test_a_thread_that_waits_in_a_transfer_is_saved_untouched(start, build, like_arm64, way):
+async def test_a_thread_that_waits_in_a_transfer_is_saved_untouched(start, build, way):
     job = await start(["./sends"], work=build(WAYS[way], pause=60_000_000))
     assert (await freeze_at_each_offer(job), job.stdout) == ((Outcome(Cause.EXITED, 0), 3), "")
 
@@ -104,20 +90,10 @@ async def test_a_32_bit_transfer_that_is_held_is_carried_on(start, build, way, m
     assert (outcome, job.stdout) == (Outcome(Cause.EXITED, 0), "")
 
 
-async def test_a_thread_that_keeps_writing_never_sees_a_short_count(start, build, like_arm64):
+async def test_a_thread_that_keeps_writing_never_sees_a_short_count(start, build):
     job = await start(["./sends"], work=build("write(2, data, SIZE) + usleep(0)", pause=60_000_000))
     outcome, _ = await freeze_at_each_offer(job)
     assert job.stdout == "" and (outcome == Outcome(Cause.EXITED, 0) or outcome.cause is Cause.LOST)
-
-
-@pytest.mark.parametrize("way", WAYS)
-async def test_one_that_is_held_as_it_enters_a_transfer_loses_the_instance(
-    start, build, like_arm64, way, monkeypatch
-):
-    look_too_early(monkeypatch)
-    job = await start(["./sends"], work=build(WAYS[way], pause=60_000_000))
-    outcome, saved = await freeze_at_each_offer(job)
-    assert (outcome.cause, "cut short" in outcome.detail, saved, job.stdout) == (Cause.LOST, True, 0, "")
 
 
 @pytest.mark.parametrize(

@@ -139,7 +139,7 @@ class Outcome(Struct, frozen=True):
     cause: Cause
     exit_code: int | None = None
     detail: str = ""
-    signal_after: float = 0.0  # for the job's record
+    signal_after: float = 0.0  # for the job's record. Only a host of 0.5 sets it.
     footprint: int = 0  # for its record, if its directory is to move into memory or has outgrown it
     own_code: int | None = None  # the job's, if its `success_codes` have turned that into `exit_code` 0 or 1
     detail_code: str = ""  # see `HostReason`, and `of_leftovers`
@@ -332,7 +332,7 @@ class JobRecord(Struct, frozen=True, omit_defaults=True):
     failed_starts: tuple[HostName, ...] = ()  # which of `faults` were; it means nothing without them
     lost_at: float | None = None  # when `runner` was last heard, if it is lost. Wall clock, for people only.
     export: WantedExport | None = None  # the one field that can change once the job is over, and only to go
-    signal_after: float = 0.0  # seconds after each start before a job of files is asked to save
+    signal_after: float = 0.0  # seconds from each start before a host of 0.5 asks a job of files to save
     gaps: tuple[Gap, ...] = ()  # in order, for each stream
     faults_until: float = 0.0  # a save clears `faults` only once its instance has run for so many seconds
     use: ResourceUse | None = None

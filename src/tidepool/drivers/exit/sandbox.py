@@ -4,7 +4,7 @@ import asyncio
 from contextlib import suppress
 
 from tidepool.drivers.exit.offers import Offers
-from tidepool.drivers.interface import Declined, Launch, OutputPositions, SafePoint
+from tidepool.drivers.interface import Launch, OutputPositions, SafePoint
 from tidepool.drivers.sandbox import bubblewrap, machine
 from tidepool.drivers.sandbox.channels import Channels
 from tidepool.drivers.sandbox.freezer import Freezer
@@ -13,10 +13,6 @@ from tidepool.drivers.sandbox.run import Run
 from tidepool.model.job import Cause, Outcome
 
 DRAINS = 5  # each may wake a thread that was writing output
-_RESTLESS = (
-    "One of its threads keeps writing or waking, and cannot safely be stopped on arm64. "
-    "Let it rest at safe points."
-)
 _CUT = Outcome(Cause.LOST, detail="a checkpoint cut short a system call, which the host could not finish")
 
 
@@ -82,8 +78,6 @@ class ProcessSandbox(Life[ExitRun]):
         self._freezer = freezer
         for _ in range(DRAINS):
             if not await asyncio.to_thread(freezer.freeze):
-                if freezer.is_refused:
-                    raise Declined(_RESTLESS, await asyncio.to_thread(channels.drain))
                 return None
             positions = await asyncio.to_thread(channels.drain)
             if await asyncio.to_thread(freezer.is_still):

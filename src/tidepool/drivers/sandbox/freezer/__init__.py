@@ -1,4 +1,4 @@
-"""Stills a job for a capture, in such a way that it cannot tell. It blocks.
+"""Stills a VM's monitor and QEMU for a capture, so that they cannot tell. It blocks, and needs x86_64.
 
 SIGSTOP and the cgroup freezers wake every thread, which cuts a blocked write short and makes some waits fail
 with EINTR. So a thread that sleeps in such a call is left asleep, and its count of context switches proves
@@ -18,8 +18,6 @@ from tidepool.drivers.sandbox.freezer import calls
 from tidepool.drivers.sandbox.freezer.hold import Hold
 from tidepool.process_tree import Stillness
 
-WATCH_SECONDS = 0.02  # a thread whose calls cannot be mended is held once it has made no transfer for so long
-PATIENCE_SECONDS = 1.0  # for that, and the freeze is then given up
 _HELD = -1  # in place of a count, since a held thread cannot run
 _TERMINATIONS = sum(
     1 << (each - 1) for each in (signal.SIGHUP, signal.SIGINT, signal.SIGQUIT, signal.SIGTERM)
@@ -32,11 +30,8 @@ class Freezer:
     def __init__(self, init: int, on_cut: Callable[[], object] = int) -> None:
         """`on_cut` is called before the job is ended."""
         self._init, self._on_cut = init, on_cut
-        self.is_refused = False  # a thread that could not safely be held would not rest
         self._hold = Hold(self._end_job)
         self._is_ended = False
-        self._stirred_at = 0.0  # when a thread was last found to have run between two unmendable calls
-        self._fragile: dict[int, tuple[float, int]] = {}  # when first seen or last in such a call; its count
         self._stillness: Stillness | None = None
         self._sleepers: Stillness = {}  # as each was first found
 
@@ -63,7 +58,6 @@ class Freezer:
 
     def _settle(self, deadline: float) -> Stillness | None:
         pause, previous = 0.0001, None
-        patience, self.is_refused = time.monotonic() + PATIENCE_SECONDS, False
         while time.monotonic() < deadline and not self._hold.is_released:
             current = self._look(may_hold=True)
             if current == {} or self._is_ended:
@@ -73,9 +67,6 @@ class Freezer:
                 pause = min(pause * 1.5, 0.02)
             elif current == previous:  # one pass can miss an orphan on its way to a new parent
                 return current
-            if self._stirred_at > patience:
-                self.is_refused = True
-                return None
             previous = current
         return None
 
@@ -106,26 +97,12 @@ class Freezer:
         if state in "Tt":  # by the job's own doing, unless an earlier hold is about to let go
             return None if os.path.exists(f"/proc/self/task/{status['TracerPid']}") else count
         is_restless = self._sleepers.setdefault(thread, count) != count
-        if may_hold and not calls.CAN_MEND and self._is_fragile(thread, call, state, count):
-            return count if state == "S" else None
         # A writer of output wakes whenever its pipe is drained, and may be asleep again at every look.
         if state == "S" and call.is_transfer and not (is_restless and call.is_mendable_write):
             return count
         if may_hold and (state != "S" or call.resumes_unseen or is_restless) and self._hold.ask(thread):
             return None
         return count if state == "S" or call.name == "vfork" else None
-
-    def _is_fragile(self, thread: int, call: calls.Call, state: str, count: int) -> bool:
-        """Whether a hold is likely to cut its call short beyond mending."""
-        now = time.monotonic()
-        if state != "S" or not call.arguments:
-            return now < self._fragile.setdefault(thread, (now, count))[0] + WATCH_SECONDS
-        if not (call.is_transfer or call.name in calls.WAITS) or call.resumes_unseen:
-            return False
-        if self._fragile.get(thread, (now, count))[1] != count:
-            self._stirred_at = now
-        self._fragile[thread] = now, count
-        return True
 
     def _init_status(self) -> dict[str, str]:
         return process_tree.read_fields(f"/proc/{self._init}/status")

@@ -95,7 +95,7 @@ _SOCKET_CALLS = {
     17: ("recvmsg", 3),
     20: ("sendmmsg", 4),
 }
-IS_X86_64 = CAN_MEND = os.uname().machine == "x86_64"
+IS_X86_64 = os.uname().machine == "x86_64"
 NAMES, NARROW_NAMES = (
     {number: name for name, numbers in table.items() for number in numbers[0 if IS_X86_64 else 1]}
     for table in (_NUMBERS, _NARROW_NUMBERS)
@@ -130,7 +130,7 @@ class Call(NamedTuple):
 
     @property
     def is_mendable_write(self) -> bool:
-        return CAN_MEND and self.name in ("write", "writev")
+        return self.name in ("write", "writev")
 
     @property
     def flags(self) -> int:
@@ -143,7 +143,7 @@ class Call(NamedTuple):
     def resumes_unseen(self) -> bool:
         """A wait that begins anew ends late, but a brief one would otherwise end during the capture."""
         if self.name == "epoll_wait":
-            return CAN_MEND and ctypes.c_int(self.arguments[3]).value <= BRIEF_MILLISECONDS
+            return ctypes.c_int(self.arguments[3]).value <= BRIEF_MILLISECONDS
         return self.name in ("read", "futex", "poll", "sleep", "restarted", "resumed")
 
 

@@ -1,4 +1,4 @@
-"""Tells whether a hold has cut short a call on arm64, where `mending` cannot mend it."""
+"""Tells whether a stop has cut short a thread's call, on arm64 too."""
 
 import errno
 import os
@@ -14,7 +14,7 @@ _PAGE = 4096
 
 
 def is_cut(thread: int) -> bool:
-    """Of one that is held. A count that was short for another reason looks the same."""
+    """The thread must be held. A count that was short for another reason looks the same."""
     try:
         return has_ended_early(thread, *_ended_call(thread, ptrace.register_bytes(thread)))
     except (OSError, struct.error):
@@ -22,7 +22,7 @@ def is_cut(thread: int) -> bool:
 
 
 def _ended_call(thread: int, registers: bytes) -> tuple[Call, int]:
-    """With its result. ARM keeps no record of the call, and has put the result over its first argument."""
+    """The call and its result. ARM keeps no record of the call, and puts the result over an argument."""
     if len(registers) == _ARM.size:
         words = _ARM.unpack(registers)
         if calls.memory(thread, words[15] - 4, 4).endswith((_ARM_CALL, _THUMB_CALL)):

@@ -8,7 +8,7 @@ from contextlib import suppress
 from queue import SimpleQueue
 from typing import Any, TypeVar
 
-from tidepool.drivers.sandbox.freezer import calls, cuts, ptrace
+from tidepool.drivers.sandbox.freezer import ptrace
 from tidepool.drivers.sandbox.freezer.mending import Mender
 
 T = TypeVar("T")
@@ -20,8 +20,6 @@ class Hold:
     def __init__(self, on_cut: Callable[[], object] = int) -> None:
         """A thread whose call is cut short beyond mending is never let go, so `on_cut` must end it."""
         self.is_released = False
-        self._on_cut = on_cut
-        self._cut: set[int] = set()
         self._asked: dict[int, int | None] = {}  # by thread: its wait status, once it has stopped
         self._mender = Mender(on_cut)
         self._work: SimpleQueue[tuple[Callable[[], Any], Future[Any]] | None] = SimpleQueue()
@@ -62,14 +60,8 @@ class Hold:
             while (news := os.waitpid(-1, ptrace.OWN_TRACEES | os.WNOHANG))[0]:
                 if os.WIFSTOPPED(news[1]):
                     self._asked[news[0]] = news[1]
-                    self._inspect(news[0])
                 else:
                     self._asked.pop(news[0], None)
-
-    def _inspect(self, thread: int) -> None:
-        if not calls.CAN_MEND and cuts.is_cut(thread):
-            self._cut.add(thread)
-            self._on_cut()
 
     def _serve(self) -> None:
         while item := self._work.get():
@@ -80,14 +72,9 @@ class Hold:
                 answer.set_exception(error)
         for thread, status in reversed(self._asked.items()):  # parents first
             if status is not None:
-                self._let_go_of(thread, status)
+                self._mender.let_go_of(thread, status)
         with suppress(ChildProcessError):  # until those that were slow to stop, and the transfers, are done
             while True:
                 thread, status = os.waitpid(-1, ptrace.OWN_TRACEES)
                 if os.WIFSTOPPED(status):
-                    self._inspect(thread)
-                    self._let_go_of(thread, status)
-
-    def _let_go_of(self, thread: int, status: int) -> None:
-        if thread not in self._cut:
-            self._mender.let_go_of(thread, status)
+                    self._mender.let_go_of(thread, status)
