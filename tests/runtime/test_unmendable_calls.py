@@ -38,6 +38,7 @@ int main(void) {
     _exit(0);
 }
 """
+MONITOR = "exec ./sends  # which offers on TIDEPOOL_FD"
 WAYS = {
     "write": "write(ends[0], data, SIZE)",
     "writev": "writev(ends[0], parts, 2)",
@@ -78,20 +79,20 @@ async def freeze_at_each_offer(job):
 
 @pytest.mark.parametrize("way", WAYS)
 async def test_a_thread_that_waits_in_a_transfer_is_saved_untouched(start, build, way):
-    job = await start(["./sends"], work=build(WAYS[way], pause=60_000_000))
+    job = await start(MONITOR, work=build(WAYS[way], pause=60_000_000))
     assert (await freeze_at_each_offer(job), job.stdout) == ((Outcome(Cause.EXITED, 0), 3), "")
 
 
 @pytest.mark.parametrize("way", WAYS)
 async def test_a_32_bit_transfer_that_is_held_is_carried_on(start, build, way, monkeypatch):
     look_too_early(monkeypatch)
-    job = await start(["./sends"], work=build(WAYS[way], pause=0))
+    job = await start(MONITOR, work=build(WAYS[way], pause=0))
     outcome, _ = await freeze_at_each_offer(job)
     assert (outcome, job.stdout) == (Outcome(Cause.EXITED, 0), "")
 
 
 async def test_a_thread_that_keeps_writing_never_sees_a_short_count(start, build):
-    job = await start(["./sends"], work=build("write(2, data, SIZE) + usleep(0)", pause=60_000_000))
+    job = await start(MONITOR, work=build("write(2, data, SIZE) + usleep(0)", pause=60_000_000))
     outcome, _ = await freeze_at_each_offer(job)
     assert job.stdout == "" and (outcome == Outcome(Cause.EXITED, 0) or outcome.cause is Cause.LOST)
 
