@@ -14,7 +14,7 @@ from dataclasses import replace
 from pathlib import Path
 
 from tidepool.drivers.interface import Declined, Frozen, Launch
-from tidepool.drivers.snapshot.proof import VirtualFileInMemory
+from tidepool.drivers.snapshot.proof import VirtualFilesInMemory
 from tidepool.drivers.snapshot.runtime import SnapshotRuntime
 from tidepool.model.ids import JobId
 from tidepool.model.spec import JobSpec
@@ -48,7 +48,9 @@ async def move(program: str, first: Path, second: Path) -> str:
         await sandbox.next_event()
         if not isinstance(frozen := await sandbox.freeze(), Frozen):
             return stderr.read_text()
-        launch = replace(launch, directory=second / "state", carried=VirtualFileInMemory(frozen.carried))
+        launch = replace(
+            launch, directory=second / "state", virtual_files=VirtualFilesInMemory(frozen.virtual_files)
+        )
         await asyncio.to_thread(subprocess.check_call, ["cp", "-a", "--no-preserve=xattr", state, second])
         for path in state.rglob("*"):
             for name in os.listxattr(path, follow_symlinks=False):

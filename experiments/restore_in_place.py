@@ -18,7 +18,7 @@ from unittest import mock
 from tidepool.drivers.interface import Frozen, Launch
 from tidepool.drivers.snapshot import layout
 from tidepool.drivers.snapshot.calls import Calls
-from tidepool.drivers.snapshot.proof import VirtualFileInMemory
+from tidepool.drivers.snapshot.proof import VirtualFilesInMemory
 from tidepool.drivers.snapshot.runtime import SnapshotRuntime
 from tidepool.model.ids import JobId
 from tidepool.model.spec import JobSpec
@@ -55,7 +55,7 @@ async def run(folder: Path, lead: float | None) -> str:
     await sandbox.next_event()
     frozen = await sandbox.freeze()
     assert isinstance(frozen, Frozen)
-    carried = VirtualFileInMemory(frozen.carried)
+    virtual_files = VirtualFilesInMemory(frozen.virtual_files)
     sandbox.set_due(False)
     if lead is None:
         await sandbox.resume()
@@ -73,7 +73,7 @@ async def run(folder: Path, lead: float | None) -> str:
 
         real = Calls.unpark
         with mock.patch.object(Calls, "unpark", unpark):
-            sandbox = await SnapshotRuntime().start(replace(launch, carried=carried))
+            sandbox = await SnapshotRuntime().start(replace(launch, virtual_files=virtual_files))
     outcome = await sandbox.next_event()
     await sandbox.kill()
     return stdout.read_text().strip() or str(outcome)

@@ -25,7 +25,7 @@ PAGE, PIECE = 4096, 1 << 20
 
 
 def copy(frozen: Frozen, write: Callable[[bytes], object]) -> None:
-    for each in frozen.carried.values():
+    for each in frozen.virtual_files.values():
         for start, stop in [(0, each.size)] if each.pages is None else (spans_of(each.pages) * PAGE).tolist():
             for at in range(start, stop, PIECE):
                 write(os.pread(each.descriptor, min(PIECE, stop - at), each.start + at))

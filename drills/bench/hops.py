@@ -94,7 +94,9 @@ class Agent:
     ) -> tuple[Checkpoint, int, float]:
         with open(f"/proc/{pid}/mem", "rb") as memory:
             began, capture = time.monotonic(), self._tracker.capture(saved, self._limits, draft)
-            capture.carry({FILE: Extract(memory.fileno(), size, start, np.arange(size // PAGE), pid)})
+            capture.add_virtual_files(
+                {FILE: Extract(memory.fileno(), size, start, np.arange(size // PAGE), pid)}
+            )
             pause = time.monotonic() - began
         snapshot, sealed = capture.seal(1, number)
         self._store.lend(JOB, snapshot)

@@ -14,7 +14,7 @@ import click
 
 from tidepool.drivers.interface import Frozen, Launch
 from tidepool.drivers.sandbox import bubblewrap
-from tidepool.drivers.snapshot.proof import VirtualFileInMemory
+from tidepool.drivers.snapshot.proof import VirtualFilesInMemory
 from tidepool.drivers.snapshot.runtime import SnapshotRuntime
 from tidepool.model.ids import JobId
 from tidepool.model.job import Cause, Outcome
@@ -84,9 +84,9 @@ async def inside(launch: Launch, is_restored: bool) -> float:
             await sandbox.next_event()
             frozen = await sandbox.freeze()
             assert isinstance(frozen, Frozen)
-            carried = VirtualFileInMemory(frozen.carried)
+            virtual_files = VirtualFilesInMemory(frozen.virtual_files)
             await sandbox.kill()
-            sandbox = await SnapshotRuntime().start(replace(launch, carried=carried))
+            sandbox = await SnapshotRuntime().start(replace(launch, virtual_files=virtual_files))
         (gate := launch.directory / "work/gate").touch()
         sandbox.set_due(False)
         if (outcome := await sandbox.next_event()) != Outcome(Cause.EXITED, 0):

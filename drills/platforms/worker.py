@@ -16,10 +16,10 @@ import msgspec
 import zstandard
 from msgspec import Struct
 
-from tidepool.checkpoint.virtual_files import VirtualFile
+from tidepool.checkpoint.virtual_files import VirtualFiles
 from tidepool.drivers.interface import Declined, Frozen, Launch, SafePoint, Sandbox
 from tidepool.drivers.snapshot.platform import this_platform
-from tidepool.drivers.snapshot.proof import VirtualFileInMemory
+from tidepool.drivers.snapshot.proof import VirtualFilesInMemory
 from tidepool.drivers.snapshot.runtime import SnapshotRuntime
 from tidepool.model.ids import JobId
 from tidepool.model.platforms import Platform
@@ -63,7 +63,7 @@ class Host:
         return receive(self._from, Answer)
 
 
-class _Carried(VirtualFile):
+class _Stored(VirtualFiles):
     def __init__(self, snapshot: Snapshot) -> None:
         self.sizes, self._runs = snapshot.sizes, snapshot.runs
 
@@ -92,7 +92,7 @@ async def run(turn: Turn, folder: Path) -> Answer:
         for name, content in turn.inputs.items():
             (work / name).write_bytes(content)
     spec = JobSpec(("bash", "-c", turn.script), checkpoint="snapshot")
-    carried = _Carried(turn.snapshot) if turn.snapshot else None
+    virtual_files = _Stored(turn.snapshot) if turn.snapshot else None
     launch = Launch(
         JobId("j1"),
         0,
@@ -105,7 +105,7 @@ async def run(turn: Turn, folder: Path) -> Answer:
         stdout,
         stderr,
         gives_way=False,
-        carried=carried,
+        virtual_files=virtual_files,
     )
     sandbox, answer = await SnapshotRuntime().start(launch), Answer()
     try:
@@ -136,12 +136,13 @@ async def run(turn: Turn, folder: Path) -> Answer:
 async def _save(sandbox: Sandbox, folder: Path) -> Snapshot | None:
     if not isinstance(frozen := await sandbox.freeze(), Frozen):
         return None
-    carried = VirtualFileInMemory(frozen.carried)
+    virtual_files = VirtualFilesInMemory(frozen.virtual_files)
     runs = {
-        name: [(offset, bytes(content)) for offset, content in carried.runs(name)] for name in carried.sizes
+        name: [(offset, bytes(content)) for offset, content in virtual_files.runs(name)]
+        for name in virtual_files.sizes
     }
     folders = subprocess.check_output(["tar", "-c", "--posix", "state", "stdout", "stderr"], cwd=folder)
-    return Snapshot(folders, dict(carried.sizes), runs)
+    return Snapshot(folders, dict(virtual_files.sizes), runs)
 
 
 async def serve() -> None:

@@ -1,4 +1,4 @@
-"""Compares a file with the base, and writes the pages that differ into a draft.
+"""Compares a file with the base, and writes the pages that differ into a pending version.
 
 Only content is compared, never times, because a write through `mmap` need not change them. Changed pages
 go straight to free slots of the heap, unsynced, so memory does not grow with the amount of change.
@@ -116,8 +116,8 @@ class Blocks:
 
 
 class Comparer:
-    def __init__(self, draft: PendingVersion, base: Base | None) -> None:
-        self.draft = draft
+    def __init__(self, writer: PendingVersion, base: Base | None) -> None:
+        self.writer = writer
         self.base = base
         self._buffers = threading.local()
 
@@ -170,7 +170,7 @@ class Comparer:
 
     def _compare(self, slots: Array, pages: Array, differs: Array) -> None:
         """Sets `differs` for the pages that are not what `slots` hold."""
-        former = self.draft.file.read(slots, self._buffer("former", len(slots)))
+        former = self.writer.file.read(slots, self._buffer("former", len(slots)))
         (pages.view(np.uint64) != former.view(np.uint64)).any(axis=1, out=differs)
         # Stored zeros are never taken for unchanged, since a page that the disk has lost reads as zeros too.
         differs |= are_zeros(former, among=slots != 0)
@@ -182,7 +182,7 @@ class Comparer:
         changed = np.zeros_like(given)
         changed[given] = differs & ~zeros
         if changed.any():
-            self.draft.store(table, changed, pages[changed[given]])
+            self.writer.store(table, changed, pages[changed[given]])
 
     def _buffer(self, use: str, pages: int = 0) -> Array:
         """Each thread reuses its own, because touching new memory costs as much as comparing it."""

@@ -122,7 +122,7 @@ class HeadStart:
         page_counts = -(-self._lengths[rows] // PAGE)
         for some in batches(np.arange(len(rows)), page_counts, _TAGGED_PAGES, _TAGGED_PAGES):
             slots = self._known.table.slots[rows[some]][np.arange(BLOCK_PAGES) < page_counts[some, None]]
-            pages = self._comparer.draft.file.read(slots, buffer)
+            pages = self._comparer.writer.file.read(slots, buffer)
             tags[some] = self._tags_of(pages, self._lengths[rows[some]])
             spill.shed_now_and_then()
             lost = are_zeros(pages, among=slots != 0)
@@ -171,7 +171,7 @@ class HeadStart:
                     os.preadv(staged.files[home], [content[start : start + length]], staged.offsets[home])
                 else:
                     slots = self._known.table.slots[home, : -(-length // PAGE)]
-                    self._comparer.draft.file.read(slots, pages[start // PAGE :])
+                    self._comparer.writer.file.read(slots, pages[start // PAGE :])
             if (wrong := self._tags_of(pages, lengths[rows]) != tags[rows]).any():
                 if self._comparer.base and not is_staged[rows][wrong].any():
                     raise BadCopy(_ROTTEN)

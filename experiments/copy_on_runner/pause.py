@@ -34,7 +34,7 @@ class Capture:
         with ExitStack() as cleanup:
             reader = job_store.open_if_verified(base)
             self._base = Base(cleanup.enter_context(reader)) if reader else None
-            self._comparer = Comparer(cleanup.enter_context(job_store.draft(self._watch)), self._base)
+            self._comparer = Comparer(cleanup.enter_context(job_store.writer(self._watch)), self._base)
             self._cleanup = cleanup.pop_all()
 
     def suits(self, directory: Path | None, base: Checkpoint | None) -> bool:
@@ -77,15 +77,15 @@ class Capture:
         self.take()[1].close()
 
     def _get_head_start(self, directory: Path, in_pause: bool) -> None:
-        """It writes to a draft of its own, so that one that fails leaves nothing behind."""
+        """It has a writer of its own, so that one that fails leaves nothing behind."""
         if not (found := worth_sweeping(directory, in_pause)):
             return
         with ExitStack() as cleanup:
-            scratch = cleanup.enter_context(self.job_store.draft(self._watch))
-            comparer = Comparer(cleanup.enter_context(self.job_store.draft(self._watch)), self._base)
+            scratch = cleanup.enter_context(self.job_store.writer(self._watch))
+            comparer = Comparer(cleanup.enter_context(self.job_store.writer(self._watch)), self._base)
             try:
                 if not self._base:
-                    comparer.draft.reserve(found.large_bytes + found.small_bytes)
+                    comparer.writer.reserve(found.large_bytes + found.small_bytes)
                 crew = Crew(directory, found, scratch, self.job_store.directory)
                 early = HeadStart(comparer, crew, directory, [] if in_pause else found.large_files)
                 # The first is slow, as it maps the files and finds all that changed since the copy.

@@ -45,7 +45,7 @@ class Scan:
     def __init__(self, comparer: Comparer, early: HeadStart | None) -> None:
         self.entries = NewEntries()
         self.blocks: list[Blocks] = []  # in no order
-        self.draft = comparer.draft
+        self.writer = comparer.writer
         self.base = comparer.base
         self._comparer = comparer
         self._early = early

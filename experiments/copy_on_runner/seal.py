@@ -56,19 +56,19 @@ class Sealed:
 def seal(job_store: JobStore, scan: Scan, epoch: int, number: int, extra: bytes) -> Sealed:
     if len(extra) > MAX_EXTRA_BYTES:
         raise TooLarge(f"A checkpoint's extra may have at most {MAX_EXTRA_BYTES:,} bytes.")
-    with scan.draft.watch.explaining():
+    with scan.writer.watch.explaining():
         return _seal(job_store, scan, epoch, number, extra)
 
 
 def _seal(job_store: JobStore, scan: Scan, epoch: int, number: int, extra: bytes) -> Sealed:
-    draft, base = scan.draft, scan.base.reader if scan.base else None
+    writer, base = scan.writer, scan.base.reader if scan.base else None
     blocks = _without_zeros(scan.blocks)
     encoded = _encode(job_store.job, epoch, number, extra, scan, blocks)
     manifest = Manifest(
         encoded, job_store.job, Checkpoint(epoch, number, digest_of(spill.pieces(encoded)).hex())
     )
 
-    with Reader(draft.heaps, job_store.measure, draft.watch, manifest, blocks.table) as new:
+    with Reader(writer.heaps, job_store.measure, writer.watch, manifest, blocks.table) as new:
         size = delta_size = _estimate_size(new)
         delta = None
         if base:
@@ -78,14 +78,14 @@ def _seal(job_store: JobStore, scan: Scan, epoch: int, number: int, extra: bytes
                 # The capture compared content, so the new version is exact even though its base is not.
                 job_store.set_aside(base.manifest.checkpoint, error)
                 new.verify()
-        # Closing the reader measures the shelf, which would count the draft's pages twice.
-        job_store.commit(draft, manifest, blocks.table, None, delta)
+        # Closing the reader measures the shelf, which would count the writer's pages twice.
+        job_store.commit(writer, manifest, blocks.table, None, delta)
     return Sealed(manifest.checkpoint, size, delta_size)
 
 
 def _encode(job: JobId, epoch: int, number: int, extra: bytes, scan: Scan, blocks: Blocks) -> memoryview:
     entries = scan.entries.finish(iter(np.bincount(blocks.owners, minlength=len(scan.entries)).tolist()))
-    names = _name_blocks(scan.draft, scan.base.reader if scan.base else None, blocks)
+    names = _name_blocks(scan.writer, scan.base.reader if scan.base else None, blocks)
     fields = (Format.MANIFEST.version, job, epoch, number, extra)
     head = _packed((*fields, None, None, None))[:-3]  # a `Document` up to its last three fields
     positions, hashes = (spill.as_msgpack(column.view(np.uint8).data) for column in (blocks.positions, names))
@@ -110,7 +110,7 @@ def _without_zeros(parts: list[Blocks]) -> Blocks:
     return blocks.take(order)
 
 
-def _name_blocks(draft: PendingVersion, base: Reader | None, blocks: Blocks) -> Array:
+def _name_blocks(writer: PendingVersion, base: Reader | None, blocks: Blocks) -> Array:
     names = spill.zeros(len(blocks.owners), NAME_TYPE)
     for span in spill.spans(len(names)):
         slots, sources = blocks.table.slots[span], blocks.sources[span]
@@ -120,13 +120,13 @@ def _name_blocks(draft: PendingVersion, base: Reader | None, blocks: Blocks) -> 
             names[span][same] = base.manifest.names[sources[same]]
         changed = np.flatnonzero(~same)
         work = list(batches(changed, np.count_nonzero(slots[changed], axis=1), READ_PAGES, READ_PAGES))
-        in_parallel(partial(_hash_rows, draft, slots, names[span]), work, _THREADS)
+        in_parallel(partial(_hash_rows, writer, slots, names[span]), work, _THREADS)
     return names
 
 
-def _hash_rows(draft: PendingVersion, slots: Array, names: Array, rows: Array) -> None:
+def _hash_rows(writer: PendingVersion, slots: Array, names: Array, rows: Array) -> None:
     octets, present = names.view(np.uint8).reshape(-1, NAME_BYTES), slots[rows] != 0
-    digests = hash_blocks(draft.file.read(slots[rows][present]), present.sum(axis=1))
+    digests = hash_blocks(writer.file.read(slots[rows][present]), present.sum(axis=1))
     octets[rows, :DIGEST_BYTES] = np.frombuffer(b"".join(digests), np.uint8).reshape(-1, DIGEST_BYTES)
     octets[rows, DIGEST_BYTES:] = to_masks(present).view(np.uint8).reshape(-1, 2)
 

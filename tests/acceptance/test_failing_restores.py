@@ -11,7 +11,7 @@ import os
 from tidepool.drivers.snapshot.memory.filler import Filler
 
 def troubled(self, request, line, serve=Filler._serve):
-    trouble = "fail" if self._carried.is_hollow else "stall"
+    trouble = "fail" if self._virtual_files.is_hollow else "stall"
     if not os.path.exists(f"{os.path.dirname(__file__)}/{trouble}"):
         serve(self, request, line)
     elif trouble == "stall":

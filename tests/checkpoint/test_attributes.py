@@ -8,7 +8,7 @@ from msgspec import msgpack
 
 from tidepool.checkpoint.attributes import NAME, put_back
 from tidepool.checkpoint.virtual_files import Extract
-from tidepool.drivers.snapshot.proof import VirtualFileInMemory
+from tidepool.drivers.snapshot.proof import VirtualFilesInMemory
 from tidepool.model.errors import TidepoolError
 
 
@@ -16,7 +16,7 @@ def apply(folder, table, give_away=lambda _: None):
     (file := folder.with_name("table")).write_bytes(msgpack.encode(table))
     with ExitStack() as stack:
         extract = Extract(stack.enter_context(file.open()).fileno(), file.stat().st_size)
-        put_back(folder, VirtualFileInMemory({NAME: extract}), give_away)
+        put_back(folder, VirtualFilesInMemory({NAME: extract}), give_away)
 
 
 @pytest.fixture

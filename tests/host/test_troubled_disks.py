@@ -241,7 +241,7 @@ async def test_a_copy_that_met_an_io_error_is_kept_and_served_without_a_restart(
 
 async def test_the_remains_of_a_broken_transfer_go_once_their_job_is_removed(pool, monkeypatch):
     def with_remains(path, *given, real=server.CopyStore):
-        (store := real(path, *given)).job_store("7").draft(spill.Watch()).close()
+        (store := real(path, *given)).job_store("7").writer(spill.Watch()).close()
         return store
 
     monkeypatch.setattr(server, "CopyStore", with_remains)

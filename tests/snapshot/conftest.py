@@ -12,7 +12,7 @@ from tidepool.checkpoint.capture.held import Limits
 from tidepool.checkpoint.capture.tracker import Tracker
 from tidepool.checkpoint.tree import remove_tree
 from tidepool.drivers.interface import CaptureOrder, Declined, Launch, SafePoint
-from tidepool.drivers.snapshot.proof import VirtualFileInMemory
+from tidepool.drivers.snapshot.proof import VirtualFilesInMemory
 from tidepool.drivers.snapshot.rehearsal import rehearse
 from tidepool.drivers.snapshot.runtime import SnapshotRuntime
 from tidepool.model.job import Cause, Outcome
@@ -67,7 +67,9 @@ class Job:
             if isinstance(await self.sandbox.next_event(), SafePoint) and (
                 frozen := await self.sandbox.freeze()
             ):
-                saved = replace(self._copy(self.launch), carried=VirtualFileInMemory(frozen.carried))
+                saved = replace(
+                    self._copy(self.launch), virtual_files=VirtualFilesInMemory(frozen.virtual_files)
+                )
                 os.truncate(saved.stdout, frozen.stdout)
                 os.truncate(saved.stderr, frozen.stderr)
                 assert await self.sandbox.stayed_frozen()

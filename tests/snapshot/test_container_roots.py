@@ -135,7 +135,9 @@ async def test_a_snapshot_holds_none_of_the_image_runs_none_of_it_and_names_no_r
         job.sandbox.set_due(True)
         assert (await job.sandbox.freeze()).platform.os == ""
         await job.restore(saved := await job.save())
-        assert sum(size for name, size in saved.carried.sizes.items() if name.startswith("host/")) < 20_000
+        assert (
+            sum(size for name, size in saved.virtual_files.sizes.items() if name.startswith("host/")) < 20_000
+        )
         job.go_on()
     result = await job.finish()
     assert (result.outcome, result.stdout, job.saves) == (SUCCESS, "0\n1\n2\nimage\n1\n", 3)

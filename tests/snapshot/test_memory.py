@@ -13,7 +13,7 @@ import pytest
 from tests.checkpoint.copy_helpers import JOB
 from tidepool.checkpoint.capture.tracker import Tracker
 from tidepool.checkpoint.errors import BadCopy
-from tidepool.checkpoint.virtual_files import VirtualFile
+from tidepool.checkpoint.virtual_files import VirtualFiles
 from tidepool.drivers.snapshot.memory import index, residence
 from tidepool.model.job import Cause, Outcome
 
@@ -94,8 +94,8 @@ for seed, at in enumerate(places): assert get(at, MIB + 7) == bytes(P) + noise(M
 
 
 def saved_bytes(saved):
-    names = [name for name in saved.carried.sizes if name.startswith("memory/")]
-    return sum(len(run) for name in names for _, run in saved.carried.runs(name))
+    names = [name for name in saved.virtual_files.sizes if name.startswith("memory/")]
+    return sum(len(run) for name in names for _, run in saved.virtual_files.runs(name))
 
 
 def image_bytes(saved):
@@ -185,12 +185,12 @@ os.read(ready, 1); os.read(ready, 1); move()
     assert await job.at_move()
     (empty := tmp_path / "empty").mkdir()
     job.sandbox.set_due(True)
-    carried, before = (await job.sandbox.freeze()).carried, proportional_size(job)
-    (capture := Tracker(JOB, empty, tmp_path).capture(None)).carry(carried)
+    virtual_files, before = (await job.sandbox.freeze()).virtual_files, proportional_size(job)
+    (capture := Tracker(JOB, empty, tmp_path).capture(None)).add_virtual_files(virtual_files)
     assert proportional_size(job) < before + MIB
-    assert len({each.process for each in carried.values()} & set(job.launch.use.pids())) >= 3
-    (plain := Tracker(JOB, empty, tmp_path).capture(None)).carry(
-        {name: replace(each, process=0) for name, each in carried.items()}
+    assert len({each.process for each in virtual_files.values()} & set(job.launch.use.pids())) >= 3
+    (plain := Tracker(JOB, empty, tmp_path).capture(None)).add_virtual_files(
+        {name: replace(each, process=0) for name, each in virtual_files.items()}
     )
     assert capture.seal(1, 1)[1].checkpoint == plain.seal(1, 1)[1].checkpoint
     await job.sandbox.resume()
@@ -205,16 +205,16 @@ def proportional_size(job):
     return sum(int(line.split()[1]) for line in lines if line.startswith("Pss_Anon")) * 1024
 
 
-class Tampered(VirtualFile):
-    def __init__(self, carried, content):
-        self.sizes = carried.sizes | {index.NAME: len(content)}
-        self._carried, self._content = carried, content
+class Tampered(VirtualFiles):
+    def __init__(self, virtual_files, content):
+        self.sizes = virtual_files.sizes | {index.NAME: len(content)}
+        self._virtual_files, self._content = virtual_files, content
 
     def _runs_over(self, name, start, stop):
         return (
             iter([(0, memoryview(self._content))])
             if name == index.NAME
-            else self._carried.runs(name, start, stop)
+            else self._virtual_files.runs(name, start, stop)
         )
 
 
@@ -225,31 +225,31 @@ async def test_a_bad_index_or_copy_fails_the_restore_and_none_of_the_job_runs(st
     (saved.directory / "work/waiting").unlink()
 
     def changed(**fields):
-        found = index.read(saved.carried)
+        found = index.read(saved.virtual_files)
         found.processes = {
             name: msgspec.structs.replace(each, **fields) for name, each in found.processes.items()
         }
-        return Tampered(saved.carried, msgspec.msgpack.encode(found))
+        return Tampered(saved.virtual_files, msgspec.msgpack.encode(found))
 
     def rot(name, *span):
         if name.startswith("memory/process"):
             raise BadCopy("It has rotted.")
-        return saved.carried.runs(name, *span)
+        return saved.virtual_files.runs(name, *span)
 
     everything, rotten = index.encode(np.array([[0, 2**45]])), changed()
     rotten._runs_over = rot
-    for carried in (
-        Tampered(saved.carried, b"\xc1"),
-        Tampered(saved.carried, msgspec.msgpack.encode([{}, {}])),
+    for virtual_files in (
+        Tampered(saved.virtual_files, b"\xc1"),
+        Tampered(saved.virtual_files, msgspec.msgpack.encode([{}, {}])),
         changed(mappings=everything, huge=everything),
         changed(inheriting=everything, lent=everything),
         changed(over_files=index.encode(np.array([[5, 2**63 - 1], [-(2**63), 9]]))),
         changed(windows=[-1, 2**62]),
         rotten,
     ):
-        await job.restore(replace(saved, carried=carried))
+        await job.restore(replace(saved, virtual_files=virtual_files))
         result = await job.finish()
-        cause = Cause.BAD_COPY if carried is rotten else Cause.CANNOT_RESTORE
+        cause = Cause.BAD_COPY if virtual_files is rotten else Cause.CANNOT_RESTORE
         assert (result.outcome.cause, result.stdout) == (cause, ""), result
         await job.sandbox.kill()
         descriptors.append(len(os.listdir("/proc/self/fd")))

@@ -86,9 +86,9 @@ def laid_out(monkeypatch):
     """How many names each rehearsal had."""
     counts, make_state = [], plan.make_state
 
-    def counting(directory, carried):
+    def counting(directory, virtual_files):
         counts.append(len(list(directory.glob("work/**/*"))))
-        make_state(directory, carried)
+        make_state(directory, virtual_files)
 
     monkeypatch.setattr(plan, "make_state", counting)
     return counts

@@ -1,6 +1,6 @@
 """What a snapshot keeps of its files beyond a manifest: sockets' names, set-id bits and access times.
 
-They are a carried file, so holders and the vault need not know of them, and `fetch` never lays them out.
+They are a virtual file, so holders and the vault need not know of them, and `fetch` never lays them out.
 Names are numbered as a capture lists them: the top is 0, and each folder's, sorted, follow as it is entered.
 """
 
@@ -19,7 +19,7 @@ from msgspec.structs import replace
 
 from tidepool.checkpoint.tables.arrays import np
 from tidepool.checkpoint.tables.entries import MAX_LISTING_BYTES, MODE_BITS, Entries, Kind
-from tidepool.checkpoint.virtual_files import VirtualFile, malformed
+from tidepool.checkpoint.virtual_files import VirtualFiles, malformed
 from tidepool.files.cursor import Cursor
 
 NAME = "attributes/table"
@@ -44,16 +44,16 @@ class Attributes(Struct, array_like=True):
     ] = {}  # each mtime that a manifest cannot hold, in seconds and nanoseconds
 
 
-def read(carried: VirtualFile) -> Attributes:
-    return carried.decode(NAME, Attributes, MAX_LISTING_BYTES)
+def read(virtual_files: VirtualFiles) -> Attributes:
+    return virtual_files.decode(NAME, Attributes, MAX_LISTING_BYTES)
 
 
-def numbers_of(entries: Entries, carried: Container[int], table: Attributes) -> dict[int, int]:
-    """By index, of each of a manifest's entries that is not carried."""
+def numbers_of(entries: Entries, virtual_files: Container[int], table: Attributes) -> dict[int, int]:
+    """The number of each of a manifest's entries that is not a virtual file, by its index."""
     listings: dict[int, list[tuple[bytes, int]]] = {}
     above: list[int] = []
     for index, entry in enumerate(entries):
-        if index not in carried:
+        if index not in virtual_files:
             if index:
                 listings[above[entry.depth - 1]].append((entry.name, index))
             if entry.kind is Kind.DIRECTORY:
@@ -83,11 +83,11 @@ def without(table: Attributes, numbers: list[int]) -> Attributes:
     )
 
 
-def put_back(directory: Path, carried: VirtualFile, give_away: Callable[[Path], None]) -> None:
+def put_back(directory: Path, virtual_files: VirtualFiles, give_away: Callable[[Path], None]) -> None:
     """Into a directory that has just been restored. It is given to the job's user before any set-id bit."""
-    if NAME not in carried.sizes:
+    if NAME not in virtual_files.sizes:
         return
-    attributes = read(carried)
+    attributes = read(virtual_files)
     if attributes.set_id:
         give_away(directory)
     try:

@@ -185,9 +185,9 @@ class Receiver:
         with arrival.lock:
             self._adopt_known_blocks(arrival)
             size = min(arrival.missing_bytes(), offer.disk_bytes if self._base else inf)
-            arrival.draft.reserve(int(size) + (0 if in_memory else record_bytes(manifest)))
+            arrival.writer.reserve(int(size) + (0 if in_memory else record_bytes(manifest)))
             if self._base and self._bounds.is_crowded and manifest.page_bytes > SMALL_COPY_BYTES:
-                arrival.draft.file.write_past_cache()  # a whole copy may be for a restore, which reads it
+                arrival.writer.file.write_past_cache()  # a whole copy may be for a restore, which reads it
             if arrival.delta is None or (arrival.receivers == 1 and arrival.delta.offer.base != offer.base):
                 arrival.delta = Delta(offer)
             self._is_forwards = not arrival.forwards
@@ -231,7 +231,7 @@ class Receiver:
 
     def _store_frame(self, frame: Frame, arrival: Arrival) -> None:
         try:
-            table = codec.store_frame(frame, arrival.manifest, self._base, arrival.draft)
+            table = codec.store_frame(frame, arrival.manifest, self._base, arrival.writer)
         except BadCopy:
             if self._base and not self._job_store.recheck(self._base, frame.sources + frame.reference):
                 raise NoCopy("The receiver's own base has gone bad, and has been set aside.") from None

@@ -175,7 +175,7 @@ class CopyStore:
     def materialise_snapshot(
         self, job: JobId, checkpoint: Checkpoint, directory: Path, pin: ExitStack
     ) -> PinnedFiles:
-        """As `materialise`, but the carried files stay here, not yet verified, until `pin` is closed."""
+        """As `materialise`, but the virtual files stay here, not yet verified, until `pin` is closed."""
         job_store = self.existing_job_store(job)
         reader = pin.enter_context(job_store.open(checkpoint))
         pinned = PinnedFiles(reader, partial(job_store.guarding, checkpoint))

@@ -25,7 +25,7 @@ Pieces: TypeAlias = Sequence[tuple[int, bytes]]  # of a file, each with its offs
 
 @dataclass(frozen=True)
 class Extract:
-    """A carried file, as part of an open one. The capture may move its position, and does not close it."""
+    """A virtual file, as part of an open one. The capture may move its position, and does not close it."""
 
     descriptor: int
     size: int
@@ -35,12 +35,12 @@ class Extract:
     shared: Array | None = None  # those of `pages` that another process may have too
 
     def whole(self) -> Pieces:
-        """Of a small one."""
+        """The content, for a file that is small."""
         return [(0, os.pread(self.descriptor, self.size, self.start))]
 
 
-class VirtualFile(ABC):
-    """Those of a saved checkpoint. The methods block, verify what they read, and raise `TidepoolError`."""
+class VirtualFiles(ABC):
+    """A saved checkpoint's virtual files. The methods block, verify, and raise `TidepoolError`."""
 
     sizes: Mapping[str, int]  # by name. Like the content, they come from another host and prove nothing.
     is_hollow = False  # most of the content is missing, so the job must never run from it
@@ -57,7 +57,7 @@ class VirtualFile(ABC):
                 yield first, content[first - offset : last - offset]
 
     def decode(self, name: str, kind: type[T], most_bytes: int) -> T:
-        """One that is msgpack."""
+        """Reads a file that is msgpack."""
         if (size := self._size(name)) > most_bytes:
             raise malformed(f"its {name} is too long")
         content = bytearray(size)

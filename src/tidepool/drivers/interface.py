@@ -29,7 +29,7 @@ from tidepool import process_tree
 from tidepool.checkpoint.capture.held import Limits
 from tidepool.checkpoint.capture.tracker import Capture, Tracker
 from tidepool.checkpoint.tables.manifest import Manifest
-from tidepool.checkpoint.virtual_files import Extract, Pieces, VirtualFile
+from tidepool.checkpoint.virtual_files import Extract, Pieces, VirtualFiles
 from tidepool.drivers.sandbox.looks import LookFolder as LookFolder
 from tidepool.drivers.traits import traits_of as traits_of
 from tidepool.files.cursor import Place
@@ -117,7 +117,7 @@ class Launch:
     on_last_work: Callable[[], object] = int  # the command has ended, or what it left has worked since
     on_waiting: Callable[[Awaited], object] = bool  # for what outlives the command, at each change
     on_restart: Callable[[], object] = int  # after exit 85, under snapshots
-    carried: VirtualFile | None = None  # of the snapshot in `directory`, until the first event
+    virtual_files: VirtualFiles | None = None  # of the snapshot in `directory`, until the first event
 
 
 @dataclass(frozen=True)
@@ -133,7 +133,7 @@ class Frozen(OutputPositions):
     """What `freeze` gives for a snapshot. The descriptors stay open until `resume` or `kill`."""
 
     platform: Platform
-    carried: Mapping[str, Extract] = field(default_factory=dict)  # by name: `memory/NAME` or `host/HASH`
+    virtual_files: Mapping[str, Extract] = field(default_factory=dict)  # `memory/NAME` or `host/HASH`
     reads: str = ""  # if known. Between two snapshots that have the same, the job read from no disk.
     essentials: Mapping[str, Pieces] = field(default_factory=dict)  # copies of what a restore itself reads
 
@@ -165,12 +165,12 @@ class Source:
 
     platform: Platform | None  # set if it is a snapshot
     unpack: Callable[[Path], Awaitable[None]]  # into an empty folder
-    unpack_snapshot: Callable[[Path], Awaitable[VirtualFile]]  # all but its virtual files, which it lends
+    unpack_snapshot: Callable[[Path], Awaitable[VirtualFiles]]  # all but its virtual files, which it lends
 
 
 @dataclass(frozen=True)
 class Restored:
-    carried: VirtualFile | None = None  # for the `Launch`
+    virtual_files: VirtualFiles | None = None  # for the `Launch`
     is_converted: bool = (
         False  # the directory is not laid out as the checkpoint was, so is no base for deltas
     )

@@ -1,4 +1,4 @@
-"""The carried files of a capture: read like those of the directory, and listed in folders beside them."""
+"""The virtual files of a capture: read like those of the directory, and listed in folders beside them."""
 
 from __future__ import annotations
 

@@ -94,7 +94,7 @@ class Tracker:
     ) -> None:
         """Call when the directory has just been restored from that checkpoint, before the job starts.
 
-        Every page of its carried files is read from the copy, and verified.
+        Every page of its virtual files is read from the copy, and verified.
         """
         is_small = manifest.page_bytes <= outlook.SMALL_BYTES
         self.latest = None
@@ -241,7 +241,7 @@ class Capture(ExitStack):
             self.callback(self._readers.stop)
             self.callback(tracker.mappings.turn)
             self._scan = Scan(self._readers, latest.formers if latest else None, tracker.mappings)
-            self._carried = VirtualFileScan(self._readers, latest.formers if latest else None)
+            self._virtual_files = VirtualFileScan(self._readers, latest.formers if latest else None)
             self._scan.run(tracker.directory)
 
     @property
@@ -249,21 +249,21 @@ class Capture(ExitStack):
         return self._readers.prints
 
     def attributes(self) -> Extract:
-        """For a snapshot to carry."""
+        """The table of attributes, as one of a snapshot's virtual files."""
         with self._step():
             self.callback(os.close, file := linux.memfd_create("attributes"))
             content = msgspec.msgpack.encode(self._scan.attributes())
             write_all(file, memoryview(content), 0)
         return Extract(file, len(content))
 
-    def carry(self, extracts: Mapping[str, Extract]) -> None:
+    def add_virtual_files(self, extracts: Mapping[str, Extract]) -> None:
         """Adds those files. Call it once, in the pause."""
         with self._step():
-            self._carried.run(extracts)
+            self._virtual_files.run(extracts)
 
     def carry_copy(self, pinned: PinnedFiles) -> None:
         with self._step():
-            self._carried.run_over_copy(pinned)
+            self._virtual_files.run_over_copy(pinned)
 
     def seal(self, epoch: int, number: int, extra: bytes = b"") -> tuple[SealedCapture, Sealed]:
         """After the pause. The root covers `extra`. Raises `TooLarge`, or `BadCopy` if the disk failed it."""
@@ -275,7 +275,7 @@ class Capture(ExitStack):
             blocks = self.in_order(entries := NewEntries())
             staged = int(np.count_nonzero(blocks.slots[blocks.rows["changed"] != 0]))
             self._name(blocks)
-            own = np.flatnonzero(self._order < len(owners))  # the carried files' blocks came last
+            own = np.flatnonzero(self._order < len(owners))  # the virtual files' blocks came last
             tracker.rot.check(stamps, owners[self._order[own]], blocks.names[own, :8])
             tracker.outlook.learn(blocks, is_first=self._latest is None)
             manifest = _manifest(tracker.job, epoch, number, extra, entries, blocks)
@@ -321,7 +321,7 @@ class Capture(ExitStack):
 
     def in_order(self, entries: NewEntries) -> Blocks:
         """Lists the entries, and returns the manifest's rows."""
-        found, blocks = self._carried.beside(*self._scan.finish())
+        found, blocks = self._virtual_files.beside(*self._scan.finish())
         for entry in found:
             entries.append(entry)
         rows = blocks.rows

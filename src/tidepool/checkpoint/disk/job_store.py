@@ -134,14 +134,14 @@ class JobStore:
                 return self.open(checkpoint)
         return None
 
-    def draft(self, watch: spill.Watch, in_memory: bool = False) -> PendingVersion:
+    def writer(self, watch: spill.Watch, in_memory: bool = False) -> PendingVersion:
         room = self._rooms.memory if in_memory else self._rooms.disk
         with self._lock:
             return PendingVersion(self._load(), self.measure, watch, room, Reservation(self.job), in_memory)
 
     def commit(
         self,
-        draft: PendingVersion,
+        writer: PendingVersion,
         manifest: Manifest,
         table: Table,
         alarms: int | None,
@@ -149,35 +149,36 @@ class JobStore:
     ) -> None:
         """Lists a version. If it rests on pages of others, pass `alarms` from before it took them."""
         checkpoint = manifest.checkpoint
-        if not draft.in_memory:
-            self._secure(draft, manifest, table)
-            draft.spend(record_bytes(manifest))
-            draft.file.sync()
+        if not writer.in_memory:
+            self._secure(writer, manifest, table)
+            writer.spend(record_bytes(manifest))
+            writer.file.sync()
         with self._lock:
             self._load()
             if alarms not in (None, self.alarms):
                 raise NoCopy(f"A copy of job {self.job} that the new one builds on has gone bad.")
-            if checkpoint in self.listed(*GOOD if draft.in_memory else [Standing.VERIFIED]):
+            if checkpoint in self.listed(*GOOD if writer.in_memory else [Standing.VERIFIED]):
                 return
-            if draft.in_memory:
+            if writer.in_memory:
                 self.drop(checkpoint)  # one that was set aside
-                version = Version(Standing.IN_MEMORY, delta=delta, held=(manifest, table, draft.watch))
+                version = Version(Standing.IN_MEMORY, delta=delta, held=(manifest, table, writer.watch))
             else:
-                version = Version(Standing.VERIFIED, added=draft.written_bytes, delta=delta)
-            self._list(version, draft, manifest, table)
+                version = Version(Standing.VERIFIED, added=writer.written_bytes, delta=delta)
+            self._list(version, writer, manifest, table)
             for bad in self.listed(Standing.SET_ASIDE):
-                is_replaced = bad.number <= checkpoint.number and not draft.in_memory
+                is_replaced = bad.number <= checkpoint.number and not writer.in_memory
                 if is_replaced and self.versions[bad].was_wrong:
                     self.drop(bad)
 
     def persist(self, checkpoint: Checkpoint) -> None:
         """Writes a draft to the disk: only the pages that it still has, however many came before them."""
         alarms, version = self.alarms, self.versions.get(checkpoint)
-        with self.open(checkpoint) as reader, self.draft(reader.watch) as draft:
+        with self.open(checkpoint) as reader, self.writer(reader.watch) as writer:
             if version and version.held:
-                draft.is_wanted = lambda: checkpoint in self.versions  # or its memory would outlast a reclaim
-                draft.reserve(int(reader.heaps.memory.claimed_pages(reader.claim).sum()) * PAGE)
-                self.commit(draft, reader.manifest, Table.join([reader.table]), alarms, version.delta)
+                # The writing stops if the draft is given up, or its memory would outlast a reclaim.
+                writer.is_wanted = lambda: checkpoint in self.versions
+                writer.reserve(int(reader.heaps.memory.claimed_pages(reader.claim).sum()) * PAGE)
+                self.commit(writer, reader.manifest, Table.join([reader.table]), alarms, version.delta)
         self.sweep_if_worth_it()
 
     def verify(self, checkpoint: Checkpoint, *also: Standing) -> bool:
@@ -312,35 +313,35 @@ class JobStore:
             self._heaps = heaps
         return self._heaps
 
-    def _secure(self, draft: PendingVersion, manifest: Manifest, table: Table) -> None:
+    def _secure(self, writer: PendingVersion, manifest: Manifest, table: Table) -> None:
         """Brings to the disk what a new version shares with drafts, and reads back the rest (rule 4)."""
         try:
-            draft.rewrite(manifest, table, lambda slots: slots >= IN_MEMORY)
-            draft.read_back(manifest, table, lambda slots: (slots < IN_MEMORY) & ~draft.has_written(slots))
+            writer.rewrite(manifest, table, lambda slots: slots >= IN_MEMORY)
+            writer.read_back(manifest, table, lambda slots: (slots < IN_MEMORY) & ~writer.has_written(slots))
         except BadCopy as error:
-            draft.watch.check()
+            writer.watch.check()
             self._verify_all(error)
             self.alarms += 1  # even if only this one had those pages left
             raise NoCopy(f"A copy of job {self.job} that the new one builds on has gone bad.") from None
 
-    def _list(self, version: Version, draft: PendingVersion, manifest: Manifest, table: Table) -> None:
+    def _list(self, version: Version, writer: PendingVersion, manifest: Manifest, table: Table) -> None:
         """Writes or replaces a version's record, and its claim."""
         former = self.versions.get(manifest.checkpoint)
-        self._hold(version, draft.heaps, manifest.encoded, table)  # first, so that the watch covers it
+        self._hold(version, writer.heaps, manifest.encoded, table)  # first, so that the watch covers it
         with ExitStack() as on_failure:
-            on_failure.callback(draft.heaps.release, version.claim)
+            on_failure.callback(writer.heaps.release, version.claim)
             if version.held:
-                draft.watch.check()
+                writer.watch.check()
             else:
                 if former and not former.held:  # if the write fails, either record may stay
-                    draft.heaps.hold(table.slots, former.claim)
+                    writer.heaps.hold(table.slots, former.claim)
                 path = self._record_path(manifest.checkpoint)
-                size = write_record(path, manifest.encoded, table, draft.watch)
-                self._rooms.written_bytes += draft.written_bytes + size
+                size = write_record(path, manifest.encoded, table, writer.watch)
+                self._rooms.written_bytes += writer.written_bytes + size
             on_failure.pop_all()
-        self.versions[manifest.checkpoint], draft.is_listed = version, True
+        self.versions[manifest.checkpoint], writer.is_listed = version, True
         if former:
-            draft.heaps.release(former.claim)
+            writer.heaps.release(former.claim)
 
     def _hold(self, version: Version, heaps: Heaps, manifest: bytes | memoryview, table: Table) -> None:
         heaps.hold(table.slots, version.claim)
@@ -355,17 +356,17 @@ class JobStore:
         zones = compaction.zones_to_empty(disk.claimed_pages(version.claim), zone_pages)
         if not len(zones):
             return
-        with self.open(checkpoint) as reader, self.draft(reader.watch) as draft:
+        with self.open(checkpoint) as reader, self.writer(reader.watch) as writer:
             with self.guarding(checkpoint):
-                draft.rewrite(
+                writer.rewrite(
                     reader.manifest, reader.table, lambda slots: np.isin(slots // zone_pages, zones)
                 )
-            draft.spend(record_bytes(reader.manifest))
-            draft.file.sync()
+            writer.spend(record_bytes(reader.manifest))
+            writer.file.sync()
             with self._lock:
                 if self.versions.get(checkpoint) is version and version.standing is Standing.VERIFIED:
                     moved = Version(Standing.VERIFIED, added=version.added, delta=version.delta)
-                    self._list(moved, draft, reader.manifest, reader.table)
+                    self._list(moved, writer, reader.manifest, reader.table)
         self.sweep_if_worth_it()
 
     def sweep_if_worth_it(self) -> None:

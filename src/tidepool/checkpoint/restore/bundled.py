@@ -1,26 +1,26 @@
-"""The carried files of a snapshot that was exported, read where they lie in its bundle."""
+"""The virtual files of a snapshot that was exported, read where they lie in its bundle."""
 
 import os
 from bisect import bisect_left, bisect_right
 from collections.abc import Iterator
 from itertools import accumulate
 
-from tidepool.checkpoint.virtual_files import FOLDERS, VirtualFile
+from tidepool.checkpoint.virtual_files import FOLDERS, VirtualFiles
 from tidepool.files.blobs import BlobSource
 from tidepool.files.bundle import Kind
 from tidepool.files.items import read_items, span_reader
 from tidepool.model.spec import Bundle
 
 
-def unless_carried(path: bytes) -> bytes | None:
+def unless_virtual(path: bytes) -> bytes | None:
     return None if os.fsdecode(path.partition(b"/")[0]) in FOLDERS else path
 
 
-class BundledFiles(VirtualFile):
+class BundledFiles(VirtualFiles):
     def __init__(self, bundle: Bundle, source: BlobSource) -> None:
-        carried = (item for item in read_items(bundle, source) if not unless_carried(item.path))
+        virtual_files = (item for item in read_items(bundle, source) if not unless_virtual(item.path))
         self._read = span_reader(source)
-        self._files = {os.fsdecode(item.path): item for item in carried if item.entry.kind is Kind.FILE}
+        self._files = {os.fsdecode(item.path): item for item in virtual_files if item.entry.kind is Kind.FILE}
         self._edges = {  # of its extents and of its spans, in a file's data
             name: (
                 list(accumulate((length for _, length in item.entry.extents), initial=0)),

@@ -21,7 +21,7 @@ class Hollow(ListedFiles):
     is_hollow = True
 
     def __init__(self, manifest: Manifest, content: Mapping[str, Pieces]) -> None:
-        """`content` is all that it has: of files named FOLDER/NAME, whether they are carried or not."""
+        """`content` is all that it has: of files named FOLDER/NAME, whether they are virtual or not."""
         super().__init__(manifest)
         self._content, self._left_out = dict(content), self.entries
 

@@ -1,4 +1,4 @@
-"""A version's carried files, read where they lie in the copy store."""
+"""A version's virtual files, read where they lie in the copy store."""
 
 from __future__ import annotations
 
@@ -10,10 +10,10 @@ from tidepool.checkpoint.disk.version import Reader
 from tidepool.checkpoint.tables.arrays import BLOCK, PAGE, Array, consecutive_runs, np
 from tidepool.checkpoint.tables.entries import Kind
 from tidepool.checkpoint.tables.manifest import Manifest
-from tidepool.checkpoint.virtual_files import FOLDERS, VirtualFile, malformed
+from tidepool.checkpoint.virtual_files import FOLDERS, VirtualFiles, malformed
 
 
-class ListedFiles(VirtualFile):
+class ListedFiles(VirtualFiles):
     def __init__(self, manifest: Manifest) -> None:
         self.manifest = manifest
         self.sizes: dict[str, int] = {}
@@ -32,7 +32,7 @@ class ListedFiles(VirtualFile):
                 elif (entry.depth, entry.kind) != (1, Kind.DIRECTORY):
                     raise malformed(f"its folder {folder} holds more than files")
             elif entry.kind is Kind.HARD_LINK and entry.same_as in self.entries:
-                raise malformed("it links to a carried file")
+                raise malformed("it links to a virtual file")
 
 
 class PinnedFiles(ListedFiles):

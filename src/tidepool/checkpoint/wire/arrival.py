@@ -37,7 +37,7 @@ class Arrival:
         self.missing: Array = np.ones(len(manifest), bool)
         self.missing_rows = len(manifest)
         self.delta: Delta | None = None  # None until it is under way
-        self.draft = job_store.draft(watch, in_memory)
+        self.writer = job_store.writer(watch, in_memory)
         self.lock = threading.Lock()  # of whoever adds to it
         self.is_over = False  # it has been listed, or has failed
         self.receivers = self.relays = 0
@@ -64,23 +64,23 @@ class Arrival:
 
     def share(self, donor: Reader) -> None:
         """Keeps that version's pages for as long as it may rest on them."""
-        self.draft.heaps.hold(donor.table.slots, self.draft.claim)
+        self.writer.heaps.hold(donor.table.slots, self.writer.claim)
 
     def finish(self) -> None:
         with self.lock:
             if not self.is_over:
                 self.is_over = True
                 delta = self.delta.settle() if self.delta is not None else None
-                self.job_store.commit(self.draft, self.manifest, self.table, self.alarms, delta)
-                self.draft.release_room()
+                self.job_store.commit(self.writer, self.manifest, self.table, self.alarms, delta)
+                self.writer.release_room()
                 self.job_store.measure()
-            elif not self.draft.is_listed:
+            elif not self.writer.is_listed:
                 raise NoCopy("The copy has failed in another transfer.")
 
     @property
     def takes_memory(self) -> bool:
         """One for the disk does too, if it builds on a draft."""
-        return self.draft.in_memory or bool(self.draft.heaps.memory.claimed_pages(self.draft.claim).any())
+        return self.writer.in_memory or bool(self.writer.heaps.memory.claimed_pages(self.writer.claim).any())
 
     @property
     def is_sound(self) -> bool:
@@ -88,7 +88,7 @@ class Arrival:
         return (
             not (self.is_over or job_store.deleted)
             and self.alarms == job_store.alarms
-            and self.draft.watch.is_clear()
+            and self.writer.watch.is_clear()
         )
 
 
@@ -119,7 +119,7 @@ class Arrivals:
         with self._making:
             with self._changed:
                 for arrival in self._of(job_store.job, checkpoint):
-                    if arrival.draft.in_memory == in_memory and arrival.is_sound:
+                    if arrival.writer.in_memory == in_memory and arrival.is_sound:
                         arrival.receivers += 1
                         return arrival
             arrival = new()
@@ -133,7 +133,7 @@ class Arrivals:
             arrival.receivers -= 1
             if not arrival.receivers:
                 arrival.is_over |= not resumable
-                arrival.draft.release_room()
+                arrival.writer.release_room()
             self._changed.notify_all()
         arrival.job_store.measure()
         self._close_idle(
@@ -193,6 +193,6 @@ class Arrivals:
             closing = list(filter(unwanted, self._idle()))
             self._all = [arrival for arrival in self._all if arrival not in closing]
         for arrival in closing:
-            arrival.draft.close()
-            if not arrival.draft.is_listed:  # it may have been the last to rest on a dropped version
+            arrival.writer.close()
+            if not arrival.writer.is_listed:  # it may have been the last to rest on a dropped version
                 arrival.job_store.sweep_if_worth_it()

@@ -133,7 +133,7 @@ def check_frame(frame: Frame, manifest: Manifest, base: Reader | None) -> None:
         raise BadCopy("A frame has other pages than its blocks do.")
 
 
-def store_frame(frame: Frame, manifest: Manifest, base: Reader | None, draft: PendingVersion) -> Table:
+def store_frame(frame: Frame, manifest: Manifest, base: Reader | None, writer: PendingVersion) -> Table:
     """Rebuilds a checked frame's blocks, verifies them, writes them, and says where they are.
 
     A block that gets a page in memory is verified only if it is ever brought to the disk, or restored.
@@ -148,7 +148,9 @@ def store_frame(frame: Frame, manifest: Manifest, base: Reader | None, draft: Pe
     table = base.table.take(sources) if base else Table.blank(len(rows))
     table.slots[~present] = 0
     is_xor = frame.encoding in (Encoding.XOR, Encoding.XOR_SHUFFLE)
-    new = _untransform(frame.encoding, content, draft.file.read(table.slots[sent]) if is_xor else None)
-    is_put_off = draft.in_memory and sent.any(axis=1).all()
-    draft.store(table, sent, new, None if is_put_off else draft.check(manifest, rows, table.slots, sent, new))
+    new = _untransform(frame.encoding, content, writer.file.read(table.slots[sent]) if is_xor else None)
+    is_put_off = writer.in_memory and sent.any(axis=1).all()
+    writer.store(
+        table, sent, new, None if is_put_off else writer.check(manifest, rows, table.slots, sent, new)
+    )
     return table

@@ -75,7 +75,7 @@ class Relayed:
 
     def whole(self, rows: Array) -> Iterator[Frame]:
         for some in self._as_they_arrive(rows):
-            yield from _whole_frames(self._arrival.draft, self.manifest, self._arrival.table, some)
+            yield from _whole_frames(self._arrival.writer, self.manifest, self._arrival.table, some)
 
     def _as_they_arrive(self, rows: Array) -> Iterator[Array]:
         arrival = self._arrival
@@ -99,7 +99,7 @@ class Relayed:
             first = max(index, min(delta.forgotten, len(delta)))
             skipped.extend(range(index, first))
             chosen, index = (first, first + 1) if first < len(delta) else (skipped.popleft(), first)
-            yield from _filled(delta[chosen], arrival.draft.file, arrival.table, most_rows)
+            yield from _filled(delta[chosen], arrival.writer.file, arrival.table, most_rows)
 
     def _wait_for(self, condition: Callable[[], bool]) -> None:
         self._arrivals.wait_for(lambda: condition() or not self._arrival.receivers, self._stop)

@@ -13,7 +13,7 @@ from tidepool.drivers.interface import Declined, Frozen
 def add_processes(capture: Capture, frozen: Frozen) -> Mapping[str, Pieces]:
     """Returns what a rehearsal needs. It blocks."""
     try:
-        capture.carry({**frozen.carried, attributes.NAME: (table := capture.attributes())})
+        capture.add_virtual_files({**frozen.virtual_files, attributes.NAME: (table := capture.attributes())})
     except OSError as error:  # which need be no fault of the host
         raise Declined(f"Some of its memory cannot be read ({error.strerror or error}).") from None
     return {**frozen.essentials, attributes.NAME: table.whole()} if frozen.essentials else {}

@@ -19,7 +19,7 @@ from blake3 import blake3
 from msgspec import Meta, Struct
 
 from tidepool import linux, process_tree
-from tidepool.checkpoint.virtual_files import Extract, VirtualFile
+from tidepool.checkpoint.virtual_files import Extract, VirtualFiles
 from tidepool.drivers.sandbox.container import is_the_sandboxes
 from tidepool.drivers.snapshot import image_files
 from tidepool.model.job_paths import DATA, OWN_SOFTWARE, SOFTWARE
@@ -119,16 +119,16 @@ class HostFiles:
             os.close(descriptor)
         self._held, self._locales, self._gathered = {}, None, []
 
-    def lay_out(self, image: Path, carried: VirtualFile) -> None:
+    def lay_out(self, image: Path, virtual_files: VirtualFiles) -> None:
         """Before a restore's sandbox is made. Raises ValueError, OSError or BadCopy."""
         try:
             record = msgspec.msgpack.decode(image_files.read(image / _RECORD), type=Record)
         except msgspec.DecodeError as error:
             raise ValueError(f"its list of the host's files is damaged: {error}") from error
         self._copies.mkdir(parents=True, exist_ok=True)
-        copier = _Copier(self._copies, carried)
+        copier = _Copier(self._copies, virtual_files)
         if not self._has_container:
-            self._lay_out_locales(record, copier, carried.is_hollow)
+            self._lay_out_locales(record, copier, virtual_files.is_hollow)
         places = {
             entry: _path(entry) if self._is_here(entry) else copier.copy(entry, entry.digest)
             for entry in set(record.used.values())
@@ -221,12 +221,12 @@ class HostFiles:
 
 
 class _Copier:
-    def __init__(self, top: Path, carried: VirtualFile) -> None:
-        self._top, self._carried = top, carried
+    def __init__(self, top: Path, virtual_files: VirtualFiles) -> None:
+        self._top, self._virtual_files = top, virtual_files
         self._written: dict[str, Path] = {}  # each content and mode once, so that no list can fill the disk
 
     def copy(self, entry: Entry, folder: str) -> Path:
-        if (name := f"host/{entry.digest}") not in self._carried.sizes:
+        if (name := f"host/{entry.digest}") not in self._virtual_files.sizes:
             raise ValueError(f"it lacks the host's file {_path(entry)}")
         copy = self._top / folder / _path(entry).relative_to("/")
         if copy.exists():
@@ -235,7 +235,7 @@ class _Copier:
         mode = entry.mode & 0o755 | 0o444
         if (kind := f"{name} {mode}") not in self._written:
             with _closing(os.open(copy, os.O_WRONLY | os.O_CREAT | os.O_EXCL)) as descriptor:
-                self._carried.write(name, descriptor)
+                self._virtual_files.write(name, descriptor)
             copy.chmod(mode)
             os.utime(copy, ns=(entry.modified, entry.modified))
             self._written[kind] = copy

@@ -6,7 +6,7 @@ import stat
 from pathlib import Path
 
 from tidepool.checkpoint import attributes
-from tidepool.checkpoint.virtual_files import Pieces, VirtualFile, malformed
+from tidepool.checkpoint.virtual_files import Pieces, VirtualFiles, malformed
 from tidepool.drivers.interface import Launch
 from tidepool.drivers.sandbox import bubblewrap, folders, machine
 from tidepool.drivers.snapshot import layout
@@ -30,11 +30,11 @@ class BadState(Exception):
     """No host of ours would have saved it."""
 
 
-def make_state(directory: Path, carried: VirtualFile) -> None:
+def make_state(directory: Path, virtual_files: VirtualFiles) -> None:
     """The last step for a snapshot's directory. Its folders are mounted by name, so none may be a link."""
     if any(path.is_symlink() or not path.is_dir() for path in directory.iterdir()):
         raise malformed("its top holds more than folders")
-    attributes.put_back(directory, carried, bubblewrap.give_to_jobs)
+    attributes.put_back(directory, virtual_files, bubblewrap.give_to_jobs)
 
 
 def make_folders(directory: Path) -> list[str]:
@@ -102,7 +102,7 @@ def plan(launch: Launch, host_name: str, restores: bool) -> bubblewrap.Plan:
     environment = _VARIABLES | bubblewrap.environment(launch)
     places = layout.FOLDERS | {layout.IMAGE: layout.HIDDEN_IMAGE}
     first_pid = 0 if restores else machine.random_pid() + 1
-    rehearses = bool(launch.carried and launch.carried.is_hollow)
+    rehearses = bool(launch.virtual_files and launch.virtual_files.is_hollow)
     return bubblewrap.Plan(
         host_name,
         options,

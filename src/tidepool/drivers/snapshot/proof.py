@@ -9,7 +9,7 @@ from dataclasses import replace
 from pathlib import Path
 
 from tidepool.checkpoint.tree import remove_tree
-from tidepool.checkpoint.virtual_files import Extract, VirtualFile
+from tidepool.checkpoint.virtual_files import Extract, VirtualFiles
 from tidepool.drivers.exit.runtime import is_under_apparmor
 from tidepool.drivers.interface import Declined, Frozen, Launch, Runtime, SafePoint
 from tidepool.drivers.sandbox import memory_folders
@@ -35,7 +35,7 @@ _LEAST_MEMORY = 16 << 20  # free in /dev/shm, or the test job might not fit
 _SPEC = JobSpec((PYTHON, "-IS", "-c", Path(proof_job.__file__).read_text()), checkpoint="snapshot")
 
 
-class VirtualFileInMemory(VirtualFile):
+class VirtualFilesInMemory(VirtualFiles):
     """For a small snapshot that is never stored."""
 
     def __init__(self, extracts: Mapping[str, Extract]) -> None:
@@ -93,11 +93,11 @@ async def _problem(runtime: Runtime, folder: Path, state: Path) -> str:
         if not isinstance(frozen := isinstance(await event, SafePoint) and await sandbox.freeze(), Frozen):
             await sandbox.kill()
             return f"a test job could not be saved: {_describe(await sandbox.next_event())}"
-        carried = await asyncio.to_thread(VirtualFileInMemory, frozen.carried)
+        virtual_files = await asyncio.to_thread(VirtualFilesInMemory, frozen.virtual_files)
     finally:
         await sandbox.kill()
         await event
-    sandbox = await runtime.start(replace(launch, carried=carried))
+    sandbox = await runtime.start(replace(launch, virtual_files=virtual_files))
     try:
         with open(state / "work/gate", "r+b", buffering=0) as gate:
             gate.write(b"\n")

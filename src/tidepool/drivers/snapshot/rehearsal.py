@@ -99,5 +99,5 @@ def _beside(launch: Launch, folder: Path, hollow: Hollow) -> Launch:
         looks=LookFolder(),
         gives_way=False,  # like the dump, or an owner's work could put a save off for minutes
         may_print=lambda: True,
-        carried=hollow,
+        virtual_files=hollow,
     )

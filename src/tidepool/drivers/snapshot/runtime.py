@@ -51,9 +51,9 @@ class SnapshotRuntime(BaseRuntime):
         if not source.platform:  # a checkpoint of files, from before the job took snapshots
             await self.lay_inputs(spec, directory, source.unpack)
             return Restored(is_converted=True)
-        carried = await source.unpack_snapshot(directory)
-        await in_thread(plan.make_state, directory, carried)
-        return Restored(carried)
+        virtual_files = await source.unpack_snapshot(directory)
+        await in_thread(plan.make_state, directory, virtual_files)
+        return Restored(virtual_files)
 
     def capture(
         self, launch: Launch, still: OutputPositions, order: CaptureOrder

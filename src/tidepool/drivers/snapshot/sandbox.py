@@ -58,7 +58,7 @@ class SnapshotSandbox(Life[SnapshotRun]):
         self._memory = JobMemory(self._image)
         self._essentials: dict[str, Pieces] = {}
         self._restores = False
-        self._rehearses = bool(launch.carried and launch.carried.is_hollow)
+        self._rehearses = bool(launch.virtual_files and launch.virtual_files.is_hollow)
         self._progress: Progress | None = None
         self._started = asyncio.Event()
         self._life.add_done_callback(lambda _: self._started.set())
@@ -124,9 +124,9 @@ class SnapshotSandbox(Life[SnapshotRun]):
             raise Declined(
                 f'The engine could not save it: {text}. If that lasts, try checkpoint = "exit".', output
             )
-        carried = self._host_files.extracts | self._memory.extracts
+        virtual_files = self._host_files.extracts | self._memory.extracts
         reads, essentials, self._essentials = text and f"{text} {machine.pid_era()}", self._essentials, {}
-        return Frozen(output.stdout, output.stderr, self._platform, carried, reads, essentials)
+        return Frozen(output.stdout, output.stderr, self._platform, virtual_files, reads, essentials)
 
     async def _hold(self) -> tuple[str, str]:
         if await self._with_calls(Calls.would_lose_a_fifo):
@@ -226,14 +226,14 @@ class SnapshotSandbox(Life[SnapshotRun]):
         self._restores = bool(self._host_name)
         if self._rehearses and not self._restores:
             self._verdict = self._verdict or Outcome(Cause.CANNOT_RESTORE, detail="its image is empty")
-        if self._restores and self._launch.carried:
+        if self._restores and self._launch.virtual_files:
             size = sum(each.stat().st_size for each in self._image.iterdir())
             self._progress = Progress(size, self._rehearses)
             if self._cgroup:
                 self._cgroup.allow_more(plan.engines_memory(self._image))
             try:
-                self._host_files.lay_out(self._image, self._launch.carried)
-                self._memory.before_restore(self._launch.carried)
+                self._host_files.lay_out(self._image, self._launch.virtual_files)
+                self._memory.before_restore(self._launch.virtual_files)
             except (BadCopy, OSError, ValueError) as error:
                 self._verdict = self._verdict or Outcome(Cause.CANNOT_RESTORE, detail=str(error))
 
@@ -283,6 +283,6 @@ class SnapshotSandbox(Life[SnapshotRun]):
         return _PAUSED if was_paused else limits.check_host() or self._check_progress(run)
 
     def _check_progress(self, run: SnapshotRun) -> Outcome | None:
-        if not (self._restores and self._progress and (carried := self._launch.carried)):
+        if not (self._restores and self._progress and (virtual_files := self._launch.virtual_files)):
             return None
-        return self._progress.check(run.pids(), carried.bytes_read, self._memory.is_filling)
+        return self._progress.check(run.pids(), virtual_files.bytes_read, self._memory.is_filling)

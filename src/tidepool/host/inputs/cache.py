@@ -18,7 +18,7 @@ from weakref import WeakKeyDictionary
 from msgspec.structs import replace
 
 from tidepool.checkpoint.errors import NoCopy
-from tidepool.checkpoint.restore.bundled import BundledFiles, unless_carried
+from tidepool.checkpoint.restore.bundled import BundledFiles, unless_virtual
 from tidepool.checkpoint.tree import remove_tree
 from tidepool.drivers.sandbox.software_links import laid_entries, lay_links
 from tidepool.files.blobs import DAMAGED_SUFFIX, BlobFolder
@@ -138,10 +138,10 @@ class Inputs:
 
     @asynccontextmanager
     async def snapshot(self, order: Prepare, bundle: Bundle, directory: Path) -> AsyncIterator[BundledFiles]:
-        """Unpacks an exported snapshot, and lends its carried files, which stay packed."""
+        """Unpacks an exported snapshot, and lends its virtual files, which stay packed."""
         async with self._using(order.job, bundle) as cached:
             await self._download(order, bundle, cached)
-            await in_thread(unpack, bundle, cached.blobs.get, directory, rename=unless_carried)
+            await in_thread(unpack, bundle, cached.blobs.get, directory, rename=unless_virtual)
             yield await in_thread(BundledFiles, bundle, cached.blobs.get)
 
     @asynccontextmanager

@@ -9,7 +9,7 @@ from pathlib import Path
 from tidepool.checkpoint import extra
 from tidepool.checkpoint.capture.tracker import Tracker
 from tidepool.checkpoint.restore.pinned import PinnedFiles
-from tidepool.checkpoint.virtual_files import VirtualFile
+from tidepool.checkpoint.virtual_files import VirtualFiles
 from tidepool.drivers.interface import Source
 from tidepool.host.core import events
 from tidepool.host.instance.workplace import Workplace
@@ -31,7 +31,7 @@ async def restore(place: Workplace, track: Callable[[], Awaitable[Tracker]]) -> 
     async def unpack(directory: Path) -> None:
         await in_thread(adapter.store.materialise, place.job, saved.checkpoint, directory)
 
-    async def unpack_snapshot(directory: Path) -> VirtualFile:
+    async def unpack_snapshot(directory: Path) -> VirtualFiles:
         nonlocal pinned
         pin = ExitStack()
         place.restoring.enter_context(adapter.noticing_damage(place.job))
@@ -56,7 +56,7 @@ async def resume(place: Workplace) -> None:
     inputs, order, origin = place.services.inputs, place.order, place.order.spec.resume
     assert origin is not None
 
-    async def unpack_snapshot(directory: Path) -> VirtualFile:
+    async def unpack_snapshot(directory: Path) -> VirtualFiles:
         return await place.restoring.enter_async_context(inputs.snapshot(order, origin.bundle, directory))
 
     await _restore_from(place, Source(origin.platform, partial(inputs.unpack, order), unpack_snapshot))
@@ -65,7 +65,7 @@ async def resume(place: Workplace) -> None:
 async def _restore_from(place: Workplace, source: Source) -> bool:
     """Returns whether the directory is laid out as the checkpoint was."""
     restored = await place.services.runtime.restore(place.order.spec, place.directory, source)
-    place.carried = restored.carried
+    place.virtual_files = restored.virtual_files
     return not restored.is_converted
 
 
@@ -76,7 +76,7 @@ def showing_restore(place: Workplace) -> Iterator[None]:
 
     def show(is_so: bool) -> None:
         nonlocal is_shown
-        if place.carried and is_so != is_shown:
+        if place.virtual_files and is_so != is_shown:
             place.services.tell(events.Restoring(place.job, place.ticket, is_shown := is_so))
 
     timer = asyncio.get_running_loop().call_later(QUICK_SECONDS, show, True)

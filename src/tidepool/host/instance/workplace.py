@@ -6,7 +6,7 @@ from contextlib import AsyncExitStack
 from dataclasses import dataclass
 from pathlib import Path
 
-from tidepool.checkpoint.virtual_files import VirtualFile
+from tidepool.checkpoint.virtual_files import VirtualFiles
 from tidepool.drivers.interface import Launch, LookFolder, Runtime, StateFolder, Use, traits_of
 from tidepool.host.core import events
 from tidepool.host.inputs.cache import Inputs, Mounts
@@ -63,7 +63,7 @@ class Workplace:
         self.mounts = Mounts(None, {})
         self._checked_reads = ""
         self.borrowed = AsyncExitStack()  # given back when the instance is removed
-        self.carried: VirtualFile | None = None
+        self.virtual_files: VirtualFiles | None = None
         self.restoring = AsyncExitStack()  # keeps the virtual files readable
         self.borrowed.push_async_exit(self.restoring)
 
@@ -121,5 +121,5 @@ class Workplace:
             use=self.use,
             looks=self.looks,
             memory_room=self.memory_room,
-            carried=self.carried,
+            virtual_files=self.virtual_files,
         )

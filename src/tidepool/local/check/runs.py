@@ -241,7 +241,7 @@ class Runner:
             if self._directory.parent == run.folder
             else most_room(ceiling(subject.spec.needs, subject.spec), subject.spec),
             gives_way=False,  # its time is short, and whoever asked for it is waiting
-            carried=self._pinned,
+            virtual_files=self._pinned,
             on_waiting=self._note_awaited,
         )
 

@@ -6,7 +6,7 @@ docs/formats/copy-store.md has the format, and journal/memory-in-snapshots.md th
 from pathlib import Path
 
 from tidepool.checkpoint.errors import BadCopy
-from tidepool.checkpoint.virtual_files import Extract, Pieces, VirtualFile
+from tidepool.checkpoint.virtual_files import Extract, Pieces, VirtualFiles
 from tidepool.drivers.snapshot.memory.collector import Collector
 from tidepool.drivers.snapshot.memory.filler import Filler
 from tidepool.model.job import Cause, Outcome
@@ -39,8 +39,8 @@ class JobMemory:
     def is_filling(self) -> bool:
         return self._filler is not None and self._filler.is_serving
 
-    def before_restore(self, carried: VirtualFile) -> None:
-        self._filler = Filler(self._image, carried)
+    def before_restore(self, virtual_files: VirtualFiles) -> None:
+        self._filler = Filler(self._image, virtual_files)
 
     def release(self) -> None:
         """After a dump or a restore, however it went."""

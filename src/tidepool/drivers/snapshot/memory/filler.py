@@ -9,7 +9,7 @@ from functools import cached_property
 from pathlib import Path
 
 from tidepool.checkpoint.tables.arrays import PAGE, Array, equal_runs, np
-from tidepool.checkpoint.virtual_files import VirtualFile, malformed
+from tidepool.checkpoint.virtual_files import VirtualFiles, malformed
 from tidepool.drivers.snapshot.memory import index
 from tidepool.drivers.snapshot.memory.index import FAMILY_PAGES, WINDOW_PAGES, Spans, decode, file_name, union
 from tidepool.drivers.snapshot.memory.inheritance import Change, Inheritance
@@ -70,8 +70,8 @@ class _Reply:
 class Filler(Server):
     """Make it before the restore, and close it after. If it meets an `error`, CRIU gives up."""
 
-    def __init__(self, image: Path, carried: VirtualFile) -> None:
-        self._carried = carried
+    def __init__(self, image: Path, virtual_files: VirtualFiles) -> None:
+        self._virtual_files = virtual_files
         self._inheritance: Inheritance | None = None
         super().__init__(image)
 
@@ -83,7 +83,7 @@ class Filler(Server):
 
     @cached_property
     def _index(self) -> index.Index:
-        return index.read(self._carried)
+        return index.read(self._virtual_files)
 
     @cached_property
     def _common(self) -> Spans:
@@ -147,7 +147,7 @@ class Filler(Server):
 
     def _touch(self, reply: _Reply, step: Step, pages: Spans) -> None:
         """These steps take memory even with no content, and a rehearsal's job still has its own."""
-        if not self._carried.is_hollow:
+        if not self._virtual_files.is_hollow:
             reply.steps(step, pages)
 
     def _send_object(self, name: str, line: socket.socket) -> None:
@@ -155,7 +155,7 @@ class Filler(Server):
         reply = _Reply(line, _Areas(np.array([[0, found.size]]), unit=1))
         reply.begin([0])
         for part in range(found.parts):
-            for start, content in self._carried.runs(file_name(name, part)):
+            for start, content in self._virtual_files.runs(file_name(name, part)):
                 reply.data(start, content)
         reply.end()
 
@@ -165,7 +165,7 @@ class Filler(Server):
         for window in sorted(set(self._index.processes[name].windows)) if len(pages) else ():
             base = window * WINDOW_PAGES * PAGE
             bounds = max(wanted.starts[0] - base, 0), wanted.stops[-1] - base
-            for offset, content in self._carried.runs(file_name(name, window), *bounds):
+            for offset, content in self._virtual_files.runs(file_name(name, window), *bounds):
                 start = base + offset
                 for _, first, last in wanted.overlaps(start, start + len(content)):
                     reply.data(shift + first, content[first - start : last - start])

@@ -1,4 +1,4 @@
-"""The carried file that says where the others' pages belong. A restore gets it from another host."""
+"""The virtual file that says where the others' pages belong. A restore gets it from another host."""
 
 from __future__ import annotations
 
@@ -9,7 +9,7 @@ from msgspec import Meta, Struct
 
 from tidepool.checkpoint.tables.arrays import PAGE, Array, np
 from tidepool.checkpoint.tables.entries import MAX_FILE_BYTES
-from tidepool.checkpoint.virtual_files import VirtualFile, malformed
+from tidepool.checkpoint.virtual_files import VirtualFiles, malformed
 
 NAME = "memory/index"
 MAX_BYTES = 128 * 2**20
@@ -53,8 +53,8 @@ def file_name(name: str, part: int) -> str:
     return f"memory/{name}.{part}"
 
 
-def read(carried: VirtualFile) -> Index:
-    return carried.decode(NAME, Index, MAX_BYTES)
+def read(virtual_files: VirtualFiles) -> Index:
+    return virtual_files.decode(NAME, Index, MAX_BYTES)
 
 
 def encode(spans: Spans) -> Runs:

@@ -23,7 +23,7 @@ from tests.checkpoint.copy_helpers import (
 from tidepool.checkpoint.capture.held import Limits
 from tidepool.checkpoint.capture.tracker import UNLIMITED, Tracker
 from tidepool.checkpoint.errors import BadCopy
-from tidepool.checkpoint.restore.bundled import BundledFiles, unless_carried
+from tidepool.checkpoint.restore.bundled import BundledFiles, unless_virtual
 from tidepool.checkpoint.virtual_files import Extract
 from tidepool.files.items import inside
 from tidepool.files.pack import pack_whole
@@ -39,7 +39,7 @@ def stack():
 
 @pytest.fixture
 def state(work):
-    """Its folders and links lie on both sides of the carried ones."""
+    """Its folders and links lie on both sides of the virtual ones."""
     for folder in ("a", "image", "tmp", "work"):
         (work / folder).mkdir()
         (work / folder / "file").write_bytes(noise(70_000, folder))
@@ -49,21 +49,21 @@ def state(work):
 
 
 def file_of(stack, content):
-    stack.callback(os.close, descriptor := os.memfd_create("carried"))
+    stack.callback(os.close, descriptor := os.memfd_create("virtual_files"))
     os.write(descriptor, content)
     return descriptor
 
 
-def content_of(carried, name, start=0, stop=None):
-    whole = bytearray(carried.sizes[name])
-    for offset, run in carried.runs(name, start, stop):
+def content_of(virtual_files, name, start=0, stop=None):
+    whole = bytearray(virtual_files.sizes[name])
+    for offset, run in virtual_files.runs(name, start, stop):
         whole[offset : offset + len(run)] = run
     return bytes(whole)
 
 
 def carry(store, state, extracts, number=1, base=None, limits=UNLIMITED):
     capture = tracker_of(store, state).capture(base, limits)
-    capture.carry(extracts)
+    capture.add_virtual_files(extracts)
     return sealed_into(store, capture, number)
 
 
@@ -93,14 +93,14 @@ def test_they_come_back_from_a_holder_and_from_an_export(runner, holder, state, 
         pinned = holder.materialise_snapshot(JOB, base, directory := tmp_path / f"back{number}", stack)
         assert describe(directory) == describe(state)
         packed = pack_whole(restored(holder, base, tmp_path))
-        unpack(packed.bundle, packed.blob, unpacked := tmp_path / f"unpacked{number}", rename=unless_carried)
+        unpack(packed.bundle, packed.blob, unpacked := tmp_path / f"unpacked{number}", rename=unless_virtual)
         assert describe(unpacked).keys() == describe(state).keys()
-        for carried in (pinned, BundledFiles(packed.bundle, packed.blob)):
-            assert {name: content_of(carried, name) for name in carried.sizes} == expected
+        for virtual_files in (pinned, BundledFiles(packed.bundle, packed.blob)):
+            assert {name: content_of(virtual_files, name) for name in virtual_files.sizes} == expected
             for name, content in expected.items():
                 start, stop = sorted(rng.randint(0, len(content)) for _ in "ab")
                 part = bytes(start) + content[start:stop] + bytes(len(content) - stop)
-                assert content_of(carried, name, start, stop) == part
+                assert content_of(virtual_files, name, start, stop) == part
 
 
 def test_one_folder_of_an_export_has_the_files_that_were_first_named_in_another(state, tmp_path):
@@ -118,7 +118,7 @@ def test_the_first_save_after_a_restore_is_a_delta(runner, state, tmp_path, stac
     tracker_of(runner, tmp_path / "back").adopt(pinned.manifest, None, pinned)
     os.pwrite(descriptor, b"changed", 5 * PAGE)
     capture = tracker_of(runner, tmp_path / "back").capture(saved)
-    capture.carry(extracts)
+    capture.add_virtual_files(extracts)
     assert capture.seal(2, 2)[1].changed == PAGE
 
 
