@@ -27,6 +27,7 @@ from tidepool.files.unpack import unpack
 from tidepool.host.inputs.opened_files import Pids
 from tidepool.host.inputs.own_inputs import OwnInputs
 from tidepool.host.inputs.partial_bundles import PartialBundle
+from tidepool.host.inputs.remade_parts import RemadeParts
 from tidepool.host.inputs.shared_inputs import SharedInputs
 from tidepool.host.inputs.unpacked import Unpacked, disk_for, disk_of
 from tidepool.host.servers.retry import with_retries
@@ -34,7 +35,7 @@ from tidepool.host.servers.vault import VaultClient
 from tidepool.host.tasks import Spawn
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.host_messages import UNGRANTED_RATE, Prepare, ShareInputs
-from tidepool.model.ids import Digest, JobId
+from tidepool.model.ids import Digest, JobId, UserName
 from tidepool.model.rows import spec_for
 from tidepool.model.spec import DATA_ENTRY, Bundle
 from tidepool.model.units import format_size
@@ -45,6 +46,8 @@ MAKERS_AT_ONCE = 4
 # An unused bundle stays ten minutes, and longer if it is dear to fetch: six hours more for each GiB.
 KEEP_SECONDS = 600.0
 KEEP_SECONDS_A_BYTE = 6 * 3600 / 2**30
+# Data of this size is kept once for all of a user's jobs, and only unpacked. See journal/one-copy-of-data.md.
+LARGE_DATA_BYTES = 16 << 20
 
 
 class OverDiskLimit(TidepoolError):
@@ -57,6 +60,7 @@ class Mounts(NamedTuple):
     excess: int = 0  # what their files take beyond the spec's `extra_disk`
     folders: tuple[tuple[Bundle, Unpacked], ...] = ()
     container: Path | None = None
+    loan: object = None  # tells its job from the others that have the same folders
 
 
 @dataclass
@@ -71,13 +75,21 @@ class _Cached:
     mounted_by: set[JobId] = field(default_factory=set)
     excess: int = 0  # as in `Mounts`
     unpacked: int = 0  # how often
-    folders: int = 0  # that are left of those, lent or idle
+    folders: list[Unpacked] = field(default_factory=list)  # that are left of those, lent or idle
+    in_common: dict[UserName, Unpacked] = field(default_factory=dict)  # lent, and open to her other jobs
+    remade: RemadeParts | None = None  # once its packed data has been dropped
+    stays_packed: bool = False  # as it is somebody's inputs too
+    lingers_until: float = 0.0  # software outlasts its jobs' removal, as a workflow removes each step's
     unpacking: asyncio.Lock = field(default_factory=asyncio.Lock)
     filling: asyncio.Lock = field(default_factory=asyncio.Lock)
 
     @property
     def folder_bytes(self) -> int:
         return self.partial.bundle.size + self.excess
+
+    @property
+    def paths(self) -> list[Path]:
+        return [each.folder for each in self.folders]
 
 
 class Inputs:
@@ -146,29 +158,33 @@ class Inputs:
 
     @asynccontextmanager
     async def mounts(self, order: Prepare) -> AsyncIterator[Mounts]:
-        """Lends the job's software and data, to it alone: jobs with the same files would share locks."""
-        spec, excess, folders = order.spec, 0, {}
+        """Lends the job's software and data. It has all but large data alone, or jobs would share locks."""
+        spec, excess, folders, loan = order.spec, 0, {}, object()
         async with AsyncExitStack() as lent:
             for bundle in spec.mounted:
-                cached = await lent.enter_async_context(self._using(order.job, bundle))
-                folders[bundle] = await self._unpacked(order, bundle, cached, excess)
-                lent.callback(self._take_back, cached, folders[bundle])
+                cached = await lent.enter_async_context(self._using(order.job, bundle, is_mounted=True))
+                folders[bundle] = await self._unpacked(order, bundle, cached, excess, loan)
+                lent.callback(self._take_back, cached, folders[bundle], loan)
+                if bundle in (spec.software, spec.root) and not spec.campuses:
+                    lent.callback(_let_linger, cached)
                 excess += cached.excess
             data = {name: data_in(folders[bundle].folder) for name, bundle in spec.data.items()}
             data |= {job: folders[spec.gathered[job]].folder for job in spec.job_data}
             software = folders[spec.software].folder if spec.software else None
             container = folders[spec.root].folder if spec.root else None
-            yield Mounts(software, data, excess, tuple(folders.items()), container)
+            yield Mounts(software, data, excess, tuple(folders.items()), container, loan)
 
     async def require_intact(self, job: JobId, mounts: Mounts, *, on_disk: bool, pids: Pids = list) -> None:
         """Call after a capture or the job's end, and before believing either.
 
         `on_disk` is for a job that may have read from a disk, and so past the page cache.
         """
+        for _, files in mounts.folders:  # first, since another job's check may stand for this one's
+            if mounts.loan in files.borrowers:
+                files.borrowers[mounts.loan] = pids
         asked_at = time.monotonic()
         for _, files in mounts.folders:
             async with self._checking.setdefault(files, asyncio.Lock()):
-                files.pids = pids
                 if not await self._is_intact(job, files, asked_at, is_in_use=True, on_disk=on_disk):
                     raise OSError(errno.EIO, "Its software or data was damaged on this host")
 
@@ -186,9 +202,13 @@ class Inputs:
                 self._on_damage(f"the unpacked software or data of job {job}")
         return not files.is_damaged
 
-    async def _unpacked(self, order: Prepare, bundle: Bundle, cached: _Cached, excess: int) -> Unpacked:
+    async def _unpacked(
+        self, order: Prepare, bundle: Bundle, cached: _Cached, excess: int, loan: object
+    ) -> Unpacked:
+        is_common = bundle.size >= LARGE_DATA_BYTES and bundle in order.spec.data.values()
         async with cached.unpacking:
-            if not (files := await self._idle_folder(order, bundle, cached, excess)):
+            files = await self._common_folder(order, bundle, cached, excess, loan) if is_common else None
+            if not (files := files or await self._idle_folder(order, bundle, cached, excess, loan)):
                 await self._download(order, bundle, cached)
                 taken = await in_thread(disk_for, cached.partial.bundle, cached.blobs.get)
                 cached.excess = max(taken + await in_thread(_packed_bytes, cached.blobs) - 2 * bundle.size, 0)
@@ -196,37 +216,70 @@ class Inputs:
                 folder = cached.blobs.path / f"files{cached.unpacked or ''}"
                 files = await in_thread(Unpacked, cached.partial.bundle, cached.blobs.get, folder)
                 cached.unpacked += 1
-                cached.folders += 1
+                cached.folders.append(files)
                 cached.size += cached.folder_bytes
+                files.borrowers[loan] = list
+                if is_common:
+                    self._spawn(self._drop_packed(cached))
+            if is_common:
+                cached.in_common[order.record.user] = files
             cached.mounted_by.add(order.job)
             if self._shared:
                 self._shared.has_arrived(order, bundle.digest)
             return files
 
-    async def _idle_folder(
-        self, order: Prepare, bundle: Bundle, cached: _Cached, excess: int
+    async def _drop_packed(self, cached: _Cached) -> None:
+        async with cached.unpacking, cached.filling:
+            with suppress(TidepoolError, OSError):  # it may have been evicted meanwhile
+                if not cached.stays_packed:
+                    cached.remade = cached.remade or await in_thread(
+                        RemadeParts, cached.partial.bundle, cached.blobs
+                    )
+                    await in_thread(cached.remade.drop_packed)
+
+    async def _common_folder(
+        self, order: Prepare, bundle: Bundle, cached: _Cached, excess: int, loan: object
     ) -> Unpacked | None:
-        asked_at = time.monotonic()
+        """Never another user's, whose job could then block this one with a lock."""
+        _require_room(order, excess + cached.excess, "software and data")
+        files = cached.in_common.get(order.record.user)
+        return files if files and await self._borrow(order, bundle, cached, files, loan) else None
+
+    async def _idle_folder(
+        self, order: Prepare, bundle: Bundle, cached: _Cached, excess: int, loan: object
+    ) -> Unpacked | None:
         while cached.idle:
             _require_room(order, excess + cached.excess, "software and data")
-            with ExitStack() as unless_lent:
-                unless_lent.callback(self._take_back, cached, files := cached.idle.pop())
-                if not files.is_trusted(asked_at):
-                    await self._download(order, bundle, cached, only_index=True)
-                if await self._is_intact(order.job, files, asked_at):
-                    unless_lent.pop_all()
-                    return files
+            if await self._borrow(order, bundle, cached, files := cached.idle.pop(), loan):
+                return files
         return None
 
-    def _take_back(self, cached: _Cached, files: Unpacked) -> None:
-        files.pids = list
+    async def _borrow(
+        self, order: Prepare, bundle: Bundle, cached: _Cached, files: Unpacked, loan: object
+    ) -> bool:
+        """Unless it is damaged."""
+        asked_at, files.borrowers[loan] = time.monotonic(), list
+        with ExitStack() as unless_lent:
+            unless_lent.callback(self._take_back, cached, files, loan)
+            if not files.is_trusted(asked_at):
+                await self._download(order, bundle, cached, only_index=True)
+            async with self._checking.setdefault(files, asyncio.Lock()):
+                if is_intact := await self._is_intact(order.job, files, asked_at):
+                    unless_lent.pop_all()
+        return is_intact
+
+    def _take_back(self, cached: _Cached, files: Unpacked, loan: object) -> None:
+        del files.borrowers[loan]
+        if files.borrowers:
+            return
+        cached.in_common = {user: each for user, each in cached.in_common.items() if each is not files}
         if files.is_damaged:
             self._discard(cached, files)
         else:
             cached.idle.append(files)
 
     def _discard(self, cached: _Cached, files: Unpacked) -> None:
-        cached.folders -= 1
+        cached.folders.remove(files)
         cached.size -= cached.folder_bytes
         self._spawn(_remove(files.folder))
 
@@ -259,7 +312,8 @@ class Inputs:
             if cached.users:
                 continue
             cached.mounted_by = set(filter(is_held, cached.mounted_by))
-            is_fresh = cached.used_by and time.monotonic() <= cached.kept_until and rank < MAX_BUNDLES
+            until = cached.kept_until if cached.used_by else cached.lingers_until
+            is_fresh = time.monotonic() <= until and rank < MAX_BUNDLES
             size = cached.size - sum(cached.folder_bytes for _ in cached.idle[1:])
             if cached.mounted_by and size <= standby_bytes:
                 standby_bytes -= size
@@ -270,7 +324,7 @@ class Inputs:
                 self._spawn(_remove(cached.blobs.path))
         spare = min(budget_bytes, standby_bytes)  # for the further folders of jobs that ran side by side
         for cached in reversed(self._cached.values()):
-            for files in cached.idle[0 if cached.folders > len(cached.idle) else 1 :]:
+            for files in cached.idle[0 if len(cached.folders) > len(cached.idle) else 1 :]:
                 if cached.folder_bytes <= spare:
                     spare -= cached.folder_bytes
                 else:
@@ -278,7 +332,7 @@ class Inputs:
                     self._discard(cached, files)
 
     def forget(self, job: JobId) -> None:
-        """It was removed. What no other job has used goes at the next `trim`."""
+        """It was removed. What no other job has used goes at the next `trim`, unless it lingers."""
         for cached in self._cached.values():
             cached.used_by.pop(job, None)
             if job in cached.partial.makers:
@@ -299,9 +353,11 @@ class Inputs:
             self._shared.share(order, self._read_for_guest)
 
     async def _read_for_guest(self, bundle: Digest, blob: Digest) -> bytes:
-        with suppress(KeyError, TidepoolError, OSError):
-            return await in_thread(self._cached[bundle].blobs.get, blob)
-        return b""
+        if not (cached := self._cached.get(bundle)):
+            return b""
+        with suppress(TidepoolError, OSError):
+            return await in_thread(cached.blobs.get, blob)
+        return await in_thread(cached.remade.blob, blob, cached.paths) if cached.remade else b""
 
     @asynccontextmanager
     async def _using_part(self, job: JobId, bundle: Bundle) -> AsyncIterator[PartialBundle]:
@@ -312,13 +368,16 @@ class Inputs:
                 cached.size = max(cached.size, cached.partial.kept_bytes)
 
     @asynccontextmanager
-    async def _using(self, job: JobId, bundle: Bundle, is_whole: bool = True) -> AsyncIterator[_Cached]:
+    async def _using(
+        self, job: JobId, bundle: Bundle, is_whole: bool = True, is_mounted: bool = False
+    ) -> AsyncIterator[_Cached]:
         if bundle.digest not in self._cached:
             blobs = BlobFolder(next(self._folders))
             self._cached[bundle.digest] = _Cached(0, blobs, PartialBundle(bundle, blobs, self._vault))
         self._cached.move_to_end(bundle.digest)
         cached = self._cached[bundle.digest]
         cached.size = max(cached.size, bundle.size * is_whole)
+        cached.stays_packed |= not is_mounted
         cached.users += 1
         cached.used_by[job] = None
         try:
@@ -338,6 +397,8 @@ class Inputs:
             return None
 
         async with cached.filling:
+            if cached.remade and not only_index:
+                await in_thread(cached.remade.refill, cached.paths)
             if parent := next((job for job, each in order.spec.gathered.items() if each == bundle), None):
                 await cached.partial.describe_results(order, parent, nearby=from_nearby)
                 if not only_index:
@@ -352,6 +413,10 @@ class Inputs:
                 self._on_damage(f"the cached files of job {order.job}")
         if self._shared and not only_index:
             self._shared.has_arrived(order, bundle.digest)
+
+
+def _let_linger(cached: _Cached) -> None:
+    cached.lingers_until = time.monotonic() + KEEP_SECONDS
 
 
 def data_in(folder: Path) -> Path:

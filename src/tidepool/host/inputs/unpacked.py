@@ -1,4 +1,4 @@
-"""Software or data that jobs use in turn: what it takes of the disk, and whether it is still right."""
+"""Software or data that jobs use: what it takes of the disk, and whether it is still right."""
 
 import os
 import stat
@@ -39,7 +39,7 @@ class Unpacked:
     def __init__(self, bundle: Bundle, source: BlobSource, folder: Path) -> None:
         self.folder = folder
         self.is_damaged = False
-        self.pids: Pids = list  # of the job that has it
+        self.borrowers: dict[object, Pids] = {}  # the processes of each job that has it
         self._bundle, self._source = bundle, source
         self._read_at = self._compared_at = time.monotonic()
         remove_tree(folder)  # whatever a broken attempt left
@@ -96,8 +96,11 @@ class Unpacked:
     def _entries(self) -> list[Entry]:
         return list(map(_readable, read_index(self._bundle, self._source)))
 
+    def _pids(self) -> list[int]:
+        return [pid for pids in list(self.borrowers.values()) for pid in pids()]
+
     def _note_use(self, entries: list[Entry]) -> None:
-        used = self._opened.take(self.pids) if self._opened else {entry.path for entry in entries}
+        used = self._opened.take(self._pids) if self._opened else {entry.path for entry in entries}
         for paths in self._ever_used, self._unchecked, self._uncompared:
             paths.update(used)
 
