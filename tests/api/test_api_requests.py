@@ -60,6 +60,9 @@ def ask_properly(client, name, job="1", **headers):
         routes.REVOKE_JOIN_TOKEN: {"secret": secret},
         routes.ADD_JOIN_TOKEN: {"secret": secret, "grant": {"role": "broker", "campus": "north"}},
         routes.APPLY_FLEET: {"campuses": []},
+        routes.ALLOW_ORIGIN: {"prefix": "https://data.example/"},
+        routes.REMOVE_ORIGIN: {"prefix": "https://data.example/"},
+        routes.PUT_DATASET: {"bundle": {"digest": "0" * 64, "size": 1}},
         routes.SET_DEFAULT_CONTAINER: {"container": None},
         routes.SET_DEFAULT_IMAGE: {"image": {"digest": "a" * 64, "size": 1}},
     }

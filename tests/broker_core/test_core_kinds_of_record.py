@@ -31,7 +31,8 @@ TABLES = {
     "member barred": ("other brokers are retired, and later nodes let in", OURS),
     "audit": ("notes the restore", "the other's entries are added"),
     "tab usage group caller offer plan drain posting attendance given-up unvouched joins": (KEPT, OURS),
-    "notify": (KEPT, OURS),
+    "notify origins": (KEPT, OURS),
+    "dataset": ("shown as lost if its files are", "comes back if it is new, renamed if its name is taken"),
     "notice": (KEPT, "comes back with a job that only the other ledger has"),
     "submission history volume": (KEPT, WITH_ITS_JOB),
     "job": ("stopped, with any later save, and held if it has ended", WITH_ITS_JOB),
@@ -48,7 +49,7 @@ REVOCATIONS = {
 }
 SUBMISSIONS = {
     "user spec at only limits sweep lender contents sources rerun_of": (KEPT, WITH_ITS_JOB),
-    "edits editing told": (KEPT, WITH_ITS_JOB),
+    "edits editing told lenders": (KEPT, WITH_ITS_JOB),
     "removed_mend removed_inputs": (KEPT, WITH_ITS_JOB),
     "origins resumes_nothing": (KEPT, "held if its checkpoints are gone"),
     "key": (KEPT, "dropped if it is taken, and the job is held"),
@@ -87,7 +88,7 @@ UPGRADE = {
         "term floors halt doubt counter skipped merged withdrawal owed unheard unvouched user": AS_STORED,
         "token issued demoted join unused member barred audit tab usage group caller plan drain": AS_STORED,
         "posting attendance given-up submission history job inputs kept twin joins": AS_STORED,
-        "notify notice": AS_STORED,
+        "notify notice origins dataset": AS_STORED,
         "offer": "replaced when its host reports",
         "volume": "its queued jobs' demands are worked out again",
     },
@@ -96,7 +97,7 @@ UPGRADE = {
     "submissions": {
         "user spec at only limits sweep lender contents sources rerun_of removed_mend key": AS_STORED,
         "removed_inputs origins resumes_nothing rest rest_hold held_for may_lack_ends reruns": AS_STORED,
-        "is_waiting gathered since_epoch left_out edits editing told": AS_STORED,
+        "is_waiting gathered since_epoch left_out edits editing told lenders": AS_STORED,
     },
     "jobs": {
         "id user needs time_limit failures exit_code results use footprint faults faults_until": AS_STORED,
@@ -111,6 +112,7 @@ SALVAGE = {
         "floors halt doubt counter skipped merged owed unheard unvouched user token issued": NOT_READ,
         "demoted join unused barred audit tab usage group caller offer plan drain posting": NOT_READ,
         "attendance given-up submission history inputs kept twin joins notify notice": NOT_READ,
+        "origins dataset": NOT_READ,
         "term": "tells which old ledger went furthest",
         "job volume": "for the jobs that the backup has as unfinished",
         "member": "those jobs' holders are let in",

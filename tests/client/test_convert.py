@@ -97,7 +97,7 @@ def test_a_submit_files_needs_and_files_are_carried_and_every_other_line_is_name
         queue 2
         request_memory = 8GB
     """)
-    assert job.inputs == ("./bin/fit", "./run1/../common/", "./run1/in.txt")
+    assert job.inputs == ("./bin/fit", "./run1/../common/", "https://example.org/big.tar", "./run1/in.txt")
     assert job.command[-1].endswith("<in.txt")
     assert (job.results, job.memory, job.disk, job.retries) == (("out.1",), 1536 << 20, 2 << 20, 3)
     assert (job.container, job.cores) == ("docker://debian:13", None)

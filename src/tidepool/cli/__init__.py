@@ -30,6 +30,7 @@ SECTIONS: dict[str, dict[str, tuple[str, ...]]] = {
         "follow": ("logs", "wait"),
         "live": ("ps", "ls", "tail"),
         "fetch": ("fetch",),
+        "data": ("data", "origins"),
         "control": ("edit", "cancel", "save", "hold", "release", "rerun", "remove"),
         "overview": ("hosts", "pool"),
         "web": ("web",),

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from tidepool.cli.options import DURATION
 from tidepool.cli.text import fields, note, printable
-from tidepool.client.inputs import results_named
+from tidepool.client.inputs import is_in_pool
 from tidepool.client.job_file import read_job_file
 from tidepool.client.lint import lint
 from tidepool.model.units import format_duration
@@ -37,9 +37,9 @@ def check(file: Path, within: float, task: int, kvm: bool) -> None:
     if within < SHORTEST_SECONDS:
         raise click.UsageError("Give --within at least 1s.")
     job = read_job_file(file)
-    if any(map(results_named, (*job.inputs, *job.data))):
+    if any(map(is_in_pool, (*job.inputs, *job.data, job.container))):
         raise click.UsageError(
-            "`check` uses no pool, so fetch the results that the job reads, and name those."
+            "`check` uses no pool, so fetch the results or remote data that the job reads, and name those."
         )
     if table := job.table():
         job = replace(job.for_row(table.rows[min(task, len(table.rows) - 1)]), array=len(table.rows))

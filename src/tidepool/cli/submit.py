@@ -71,7 +71,7 @@ def _variable(text: str) -> tuple[str, str]:
     "inputs",
     multiple=True,
     type=click.Path(),
-    help="A file, a folder or job:ID/PATH, under its base name. '.' or a trailing slash means its contents.",
+    help="A file, folder, URL or job:ID/PATH, under its base name. '.' or a last slash means its contents.",
 )
 @click.option("--result", "--results", "results", multiple=True, metavar="GLOB", help="Keep only these.")
 @click.option("-e", "--env", multiple=True, type=Parsed("name=value", _variable), help="Set a variable.")
@@ -102,9 +102,9 @@ def _variable(text: str) -> tuple[str, str]:
 @click.option("--checkpoint-signal", type=signal_name, hidden=True)  # these two are accepted, and ignored
 @click.option("--restart-files", multiple=True, hidden=True)
 @click.option("--runtime", metavar="NAME", help="process, the default, or vm.")
-@click.option("--container", metavar="IMAGE", help="Its root: a SIF file, archive, folder or docker://NAME.")
+@click.option("--container", metavar="IMAGE", help="Its root: a SIF, archive, folder, URL or docker://NAME.")
 @click.option("--software", type=click.Path(), metavar="DIR", help="A folder to see read-only at /software.")
-@click.option("--data", multiple=True, type=click.Path(), help="A file or folder to see read-only in /data.")
+@click.option("--data", multiple=True, type=click.Path(), help="A path, URL or pool:NAME to see in /data.")
 @click.option("--image", type=click.Path(), metavar="DIR", help="For a VM. Default: the pool's.")
 @click.option("--key", help="The same key gives the same job, however often it is submitted.")
 @json_option

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from tidepool.client.calls import Caller
 from tidepool.client.config import ClientConfig
+from tidepool.client.inputs import is_s3
 from tidepool.client.transport import Transport
 from tidepool.model import routes
 from tidepool.model.access import (
@@ -20,6 +21,7 @@ from tidepool.model.access import (
     NewUsersRequest,
     TokenView,
 )
+from tidepool.model.data import AllowedOrigin
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.fleet import CampusPlan
 from tidepool.model.ids import Address, GroupName, TokenId, UserName
@@ -37,6 +39,7 @@ from tidepool.model.routes import (
 from tidepool.model.spec import Bundle
 from tidepool.model.upkeep import HEALTH_PATH, BrokerHealth, DrainView, PlatformView, Usage
 from tidepool.model.views import JoinGrant, Member, UserRequest, UserView
+from tidepool.net.urls import parse_url
 from tidepool.node.tokens import JoinToken
 
 SECRET_BYTES = 32
@@ -49,6 +52,18 @@ class Admin:
 
     def users(self) -> tuple[UserView, ...]:
         return self._call(routes.USERS, Nothing()).users
+
+    def allow_origin(self, prefix: str) -> AllowedOrigin:
+        """An s3:// prefix is at the endpoint of this machine's AWS settings."""
+        origin = _origin(prefix)
+        allowed = self._call(routes.ALLOW_ORIGIN, origin).origins
+        return next(each for each in allowed if each.prefix == parse_url(origin.prefix).as_prefix)
+
+    def remove_origin(self, prefix: str) -> None:
+        allowed = self._call(routes.ORIGINS, Nothing()).origins
+        named = [each for each in allowed if each.s3 and each.s3.rstrip("/") == prefix.rstrip("/")]
+        for origin in named or [_origin(prefix)]:
+            self._call(routes.REMOVE_ORIGIN, origin)
 
     def set_user(
         self,
@@ -215,3 +230,11 @@ def _new_secret() -> str:
     import secrets  # here, so that other commands start without it
 
     return secrets.token_urlsafe(SECRET_BYTES)
+
+
+def _origin(prefix: str) -> AllowedOrigin:
+    if not is_s3(prefix):
+        return AllowedOrigin(prefix)
+    from tidepool.client.s3 import Signer
+
+    return AllowedOrigin(Signer().prefix(prefix), prefix)

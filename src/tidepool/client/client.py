@@ -14,13 +14,17 @@ from tidepool.client.admin import Admin
 from tidepool.client.calls import Caller, batches, why_unsendable
 from tidepool.client.checkpoints import exported
 from tidepool.client.config import ClientConfig, client_file
+from tidepool.client.datasets import Datasets, bundle_of
 from tidepool.client.inputs import (
     Inputs,
     Rows,
     as_inputs,
     container_named,
     data_sources,
-    input_sources,
+    dataset_named,
+    input_source,
+    is_address,
+    is_in_pool,
     is_numbered,
     listed,
 )
@@ -29,6 +33,7 @@ from tidepool.client.transport import FOREVER, PATIENCE_SECONDS, Transport
 from tidepool.client.waiting import BRIEF_STATUS, Waiting
 from tidepool.model import routes
 from tidepool.model.access import Me
+from tidepool.model.data import AllowedOrigin
 from tidepool.model.errors import Code, Subcode, TidepoolError
 from tidepool.model.fleet import HostInfo
 from tidepool.model.ids import CampusName, JobId, UserName, task_of
@@ -90,6 +95,7 @@ class Client:
         )
         self._call = Caller(self._transport)
         self.admin = Admin(self._call, self.config)
+        self.data = Datasets(self._call, self.upload_data)
 
     def __enter__(self) -> Self:
         return self
@@ -114,6 +120,7 @@ class Client:
     ) -> JobId:
         """Upload the inputs, the data and the folder of software (for a VM, its image), and submit.
 
+        An input, data or a container may be an address, which the pool fetches. Data may be `pool:NAME`.
         `inputs` may map names to paths or to bytes. `each` is a CSV or TSV file, or the rows themselves.
         A VM sees `guest_software` at /software. The same key from the same user gives the same job.
         Without a key it makes one up, so that its own retries create no second job.
@@ -181,7 +188,7 @@ class Client:
         """
         from tidepool.client.vault import upload_inputs
 
-        return upload_inputs(self._transport, input_sources(inputs), progress)
+        return upload_inputs(self._transport, list(map(input_source, listed(inputs))), progress)
 
     def upload_folder(self, folder: Path | str, *, progress: Progress = ignore) -> Bundle:
         """Software, or an image. The bundle also says where it was installed, for jobs to find it there."""
@@ -190,9 +197,16 @@ class Client:
         return upload_software(self._transport, Path(folder), progress)
 
     def upload_data(self, path: Path | str, *, progress: Progress = ignore) -> Bundle:
-        """One file or folder, for `JobSpec.data`."""
+        """One file, folder, address or `pool:NAME`, for `JobSpec.data`."""
+        from tidepool.client.fetching import Fetcher
         from tidepool.client.vault import upload_inputs
 
+        if is_address(path):
+            return Fetcher(self._transport, progress).fetch(str(path))
+        if (name := dataset_named(path)) is not None:
+            return bundle_of(self._call, name)
+        if is_in_pool(path):
+            raise TidepoolError(Code.INVALID, "A job's results are in the pool already. Name them in `data`.")
         [source] = data_sources([path]).values()
         return upload_inputs(self._transport, [(DATA_ENTRY, source)], progress)
 
@@ -206,6 +220,10 @@ class Client:
         from tidepool.client.vault import upload_container
 
         return upload_container(self._transport, image, architecture, progress)
+
+    def origins(self) -> tuple[AllowedOrigin, ...]:
+        """The prefixes of the addresses that the pool may fetch."""
+        return self._call(routes.ORIGINS, Nothing()).origins
 
     def default_container(self) -> Bundle | None:
         return self._call(routes.DEFAULT_CONTAINER, Nothing()).container

@@ -1,10 +1,13 @@
 """Where each path that is given as an input lands in the job's directory."""
 
 import os
+import re
 from collections.abc import Iterable, Mapping, Sequence
 from pathlib import Path
 from typing import TYPE_CHECKING, TypeAlias
+from urllib.parse import unquote
 
+from tidepool.model.data import POOL_PREFIX
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import JobId, submission_of
 from tidepool.model.limits import check_job_id
@@ -17,6 +20,47 @@ if TYPE_CHECKING:
 # Paths, which land under their base names, or else each name with its path or its content.
 Inputs: TypeAlias = Iterable[Path | str] | Mapping[str, Path | str | bytes]
 Rows: TypeAlias = "Path | str | Table | Sequence[Mapping[str, object]]"
+
+_ADDRESS = re.compile(r"(https?|s3)://", re.IGNORECASE)
+
+
+def is_address(source: object) -> bool:
+    return isinstance(source, str) and bool(_ADDRESS.match(source))
+
+
+def is_s3(address: str) -> bool:
+    return address[:3].lower() == "s3:"
+
+
+def address_name(address: str) -> str:
+    """The last part of its path."""
+    if is_s3(address):  # whose key is spelt as it is
+        return address.partition("://")[2].partition("/")[2].rpartition("/")[2]
+    return unquote(without_query(address).partition("://")[2].partition("/")[2].rpartition("/")[2])
+
+
+def without_query(address: str) -> str:
+    return address if is_s3(address) else re.split("[?#]", address)[0]
+
+
+def require_address(address: str) -> None:
+    from tidepool.net.urls import bad_address, parse_url
+
+    if not is_s3(address):
+        parse_url(address)
+    if (name := address_name(address)) in ("", ".", "..") or "/" in name or not name.isprintable():
+        raise bad_address(address, "it must end with the name of one file. For a folder, use an archive")
+
+
+def dataset_named(source: object) -> str | None:
+    """What `pool:NAME` names. Write `./pool:NAME` for a file of that name."""
+    is_one = isinstance(source, str) and source.startswith(POOL_PREFIX)
+    return str(source).removeprefix(POOL_PREFIX) if is_one else None
+
+
+def is_in_pool(source: object) -> bool:
+    """Whether it is for the pool to provide, and no path on this machine."""
+    return is_address(source) or dataset_named(source) is not None or bool(results_named(source))
 
 
 def listed(given: Iterable[Path | str] | Path) -> list[Path | str]:
@@ -45,6 +89,8 @@ def from_folder(folder: Path, path: str) -> str:
 
 def row_path(template: str, row: Row) -> str:
     _, is_absolute, rest = (path := filled(template, row)).partition("/.//")
+    if is_address(address := path if is_address(path) else path.partition("/./")[2]):
+        return address
     return as_file_name(f"/{rest}" if is_absolute else path)
 
 
@@ -87,6 +133,14 @@ def is_numbered(spec: JobSpec, inputs: Inputs) -> bool:
     return bool(spec.array) and any("{task}" in path for path in paths)
 
 
+def input_source(given: Path | str) -> tuple[str, Path | str]:
+    """As `input_sources`, but an address is allowed too, and stays a text."""
+    if not is_address(given):
+        return input_sources([given])[0]
+    require_address(address := as_text(str(given)))
+    return as_file_name(address_name(address)), address
+
+
 def input_sources(paths: Iterable[Path | str]) -> list[tuple[str, Path]]:
     """Each with the name that it lands under. Packing refuses two different files of one name."""
     sources = []
@@ -100,7 +154,9 @@ def input_sources(paths: Iterable[Path | str]) -> list[tuple[str, Path]]:
 
 def data_name(path: Path | str) -> str:
     """Its base name, as the job sees it in /data."""
-    return as_text(os.path.basename(os.path.abspath(path)))
+    if is_address(path):
+        return address_name(as_text(str(path)))
+    return dataset_named(path) or as_text(os.path.basename(os.path.abspath(path)))
 
 
 def container_named(spec: JobSpec) -> str | None:
@@ -111,7 +167,7 @@ def container_named(spec: JobSpec) -> str | None:
 def data_sources(paths: Iterable[Path | str]) -> dict[str, Path]:
     sources: dict[str, Path] = {}
     for path in paths:
-        if results_named(path):
+        if is_in_pool(path):
             continue
         if not os.path.exists(path):
             text = os.fspath(path)
@@ -121,7 +177,22 @@ def data_sources(paths: Iterable[Path | str]) -> dict[str, Path]:
     return sources
 
 
+def pool_sources(data: Iterable[Path | str], taken: Iterable[str]) -> dict[str, str]:
+    """The addresses and datasets in `data`, by their names in /data. `taken` are those of its paths."""
+    sources = dict.fromkeys(taken, "")
+    for each in (as_text(str(each)) for each in data if is_address(each) or dataset_named(each) is not None):
+        if is_address(each):
+            require_address(each)
+        if sources.setdefault(name := data_name(each), each) != each:
+            raise TidepoolError(Code.INVALID, f"Two different things would both be /data/{name}.")
+    return {name: source for name, source in sources.items() if source}
+
+
 def _advice_on(missing: str) -> str:
+    if dataset_named(missing) is not None:
+        return "A dataset goes in `data`."
+    if re.search(r"\w\w:/", missing):
+        return "An address starts with http://, https:// or s3://. In Python, give it as a text."
     if "\\" in missing:
         return "Separate folders with /."
     if "{" in missing:

@@ -7,12 +7,14 @@ from typing import TYPE_CHECKING, Annotated, Any
 from msgspec import Struct, structs
 
 from tidepool.client.inputs import (
+    address_name,
     as_file_name,
     as_text,
     data_name,
     from_folder,
+    is_address,
+    is_in_pool,
     is_numbered,
-    results_named,
     row_path,
     templates_of,
 )
@@ -42,6 +44,10 @@ _GROWS_FROM = {"max_memory": "memory", "max_disk": "disk"}
 def signal_name(text: str) -> str:
     """`SIGUSR1`, from that or `usr1`."""
     return "SIG" + text.strip().upper().removeprefix("SIG")
+
+
+def _input_name(source: str) -> str:
+    return address_name(source) if is_address(source) else lands_as(source)
 
 
 class JobFile(Struct, frozen=True):
@@ -90,8 +96,8 @@ class JobFile(Struct, frozen=True):
                 f"The job file keeps the job on {', '.join(self.campuses)}, and --campus can only narrow "
                 f"that. To allow {min(wider)[:80]!r}, add it to the file's `campuses`.",
             )
-        replaced = {lands_as(path) for path in flags.inputs} - {CONTENTS}
-        inputs = (*(path for path in self.inputs if lands_as(path) not in replaced), *flags.inputs)
+        replaced = set(map(_input_name, flags.inputs)) - {CONTENTS}
+        inputs = (*(path for path in self.inputs if _input_name(path) not in replaced), *flags.inputs)
         renamed = set(map(data_name, flags.data))
         data = (*(path for path in self.data if data_name(path) not in renamed), *flags.data)
         given = {key: value for key, value in structs.asdict(flags).items() if value is not None}
@@ -194,7 +200,7 @@ def read_job_file(path: Path) -> JobFile:
     job: JobFile = read_toml(path, CheckedJobFile)
 
     def found(given: str) -> str:
-        if results_named(given):
+        if is_in_pool(given):
             return given
         # Not pathlib, which drops the trailing slash or dot that means a folder's contents.
         return from_folder(path.parent, os.path.expanduser(as_file_name(given)))

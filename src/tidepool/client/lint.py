@@ -9,7 +9,7 @@ from functools import cache, partial
 from itertools import islice, pairwise
 from pathlib import Path, PurePosixPath
 
-from tidepool.client.inputs import as_file_name, input_sources, results_named, templates_of
+from tidepool.client.inputs import as_file_name, input_sources, is_in_pool, templates_of
 from tidepool.client.job_file import JobFile
 from tidepool.model.job_paths import WORK
 from tidepool.model.rows import Row, formatted_column, names_in
@@ -42,7 +42,7 @@ def lint(job: JobFile, rows: Sequence[Row] = ()) -> Iterator[str]:
 
         yield from unreachable_paths(Path(job.software))
     program, *arguments = map(str, job.command or ("",))
-    files = [path for path in job.inputs if not results_named(path) and os.path.exists(path)]
+    files = [path for path in job.inputs if not is_in_pool(path) and os.path.exists(path)]
     input_at = cache(partial(_input_at, sources := input_sources(files)))
     texts = [" ".join([program, *arguments])]
     for script in _windows_scripts(texts, input_at, sources):

@@ -2,28 +2,31 @@
 
 import tempfile
 from collections.abc import Iterator, Sequence
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager
 from pathlib import Path
 
 from msgspec.structs import replace
 
+from tidepool.client import datasets
 from tidepool.client.calls import Caller
-from tidepool.client.input_plan import InputPlan
+from tidepool.client.fetching import Fetcher, Joined
+from tidepool.client.input_plan import InputPlan, packed_with_fetched
 from tidepool.client.inputs import (
     Inputs,
     Rows,
     container_named,
     data_sources,
+    is_address,
     is_numbered,
     jobs_in_data,
+    pool_sources,
     templates_of,
 )
 from tidepool.client.progress import Progress
 from tidepool.client.table import Table, read_finished_table
 from tidepool.client.transport import Transport
-from tidepool.client.vault import Batch, upload, upload_container, upload_software
+from tidepool.client.vault import Batch, abandon, fetching, upload, upload_container, upload_software
 from tidepool.files.pack import Packed, pack_inputs
-from tidepool.model import routes
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.limits import check_data_names, check_spec
 from tidepool.model.rows import spec_as_sent, spec_for
@@ -31,8 +34,8 @@ from tidepool.model.spec import DATA_ENTRY, VM, Bundle, Excerpt, InputSource, Jo
 
 
 class Uploads:
-    def __init__(self, transport: Transport, progress: Progress, scratch: Path) -> None:
-        self._transport, self._progress, self._scratch = transport, Batch(transport, progress), scratch
+    def __init__(self, transport: Transport, progress: Batch, fetcher: Fetcher, scratch: Path) -> None:
+        self._transport, self._progress, self._fetcher, self._scratch = transport, progress, fetcher, scratch
         self.done: list[Bundle] = []
         self.sources: list[InputSource] = []
 
@@ -51,7 +54,12 @@ class Uploads:
             spec = replace(spec, container=image)  # it may have been a `Path`
         sources = data_sources(data)
         spec = replace(spec, job_data=(*spec.job_data, *jobs_in_data(data)))
-        check_data_names(spec.data | sources, spec.runtime)
+        in_pool = pool_sources(data, sources)
+        check_data_names(spec.data | sources | in_pool, spec.runtime)
+        if in_pool and spec.runtime == VM:
+            raise TidepoolError(
+                Code.INVALID, "A VM's `data` must be on this machine. An input may be an address."
+            )
         check_spec(spec)
         if each is None and not spec.each and is_numbered(spec, inputs):
             each = Table.of_tasks(spec.array or 0)
@@ -60,6 +68,8 @@ class Uploads:
         self.sources = plan.sources
         if plan.shared and spec.inputs:
             raise TidepoolError(Code.INVALID, "The spec has uploaded `inputs` already. Give all in one way.")
+        spec = replace(spec, data=spec.data | self._from_pool(in_pool))
+        self._fetcher.fetch_all(plan.addresses)  # first, since it is the likeliest to be refused
         if image:
             self.done.append(upload_container(self._transport, image, spec.architecture, self._progress))
             spec = replace(spec, container=self.done[-1])
@@ -70,13 +80,27 @@ class Uploads:
         if table:
             spec = spec_as_sent(spec, {name for row in table.rows for name in row})
             spec = replace(spec, each=self._upload(plan.packed_table(table)), array=len(table.rows))
-        spec = replace(spec, excerpts=(*spec.excerpts, *plan.upload_excerpts(self._upload)))
-        return replace(spec, inputs=self._upload(pack_inputs(plan.shared))) if plan.shared else spec
+        spec = replace(spec, excerpts=(*spec.excerpts, *plan.upload_excerpts(self._upload, self._fetcher)))
+        if plan.shared:
+            spec = replace(spec, inputs=self._upload(packed_with_fetched(plan.shared, self._fetcher)))
+        return spec
 
     def for_rerun(self, inputs: Inputs, table: Table | None) -> tuple[Excerpt, ...]:
         plan = InputPlan(inputs, table, self._scratch, is_rerun=True)
         self.sources = plan.sources
-        return plan.upload_excerpts(self._upload)
+        self._fetcher.fetch_all(plan.addresses)
+        return plan.upload_excerpts(self._upload, self._fetcher)
+
+    def _from_pool(self, sources: dict[str, str]) -> dict[str, Bundle]:
+        call, fetcher = Caller(self._transport), Fetcher(self._transport, self._progress)
+        named = {
+            name: datasets.bundle_of(call, each) for name, each in sources.items() if not is_address(each)
+        }
+        try:
+            fetcher.fetch_all(filter(is_address, sources.values()))
+        finally:
+            self.done += fetcher.bundles.values()
+        return named | {name: fetcher.bundles[each] for name, each in sources.items() if name not in named}
 
     def _data(
         self, spec: JobSpec, sources: dict[str, Path], guest_software: Path | str | None
@@ -91,7 +115,7 @@ class Uploads:
         with drives_of(guest_software, sources) as drives:
             return {name: drive.described(send(drive.file)) for name, drive in drives.items()}
 
-    def _upload(self, packed: Packed) -> Bundle:
+    def _upload(self, packed: Packed | Joined) -> Bundle:
         self.done.append(upload(self._transport, packed, self._progress))
         return self.done[-1]
 
@@ -99,15 +123,17 @@ class Uploads:
 @contextmanager
 def uploading(transport: Transport, progress: Progress) -> Iterator[Uploads]:
     """If one is refused, those before it stop counting towards the quota."""
-    with tempfile.TemporaryDirectory(prefix="tidepool-inputs-") as scratch:
-        uploads = Uploads(transport, progress, Path(scratch))
+    batch = Batch(transport, progress)
+    with (
+        tempfile.TemporaryDirectory(prefix="tidepool-inputs-") as scratch,
+        fetching(transport, batch) as fetcher,
+    ):
+        uploads = Uploads(transport, batch, fetcher, Path(scratch))
         try:
             yield uploads
         except TidepoolError as error:
-            if uploads.done and error.code is not Code.UNAVAILABLE:
-                request = routes.UploadsRequest(tuple(uploads.done[: routes.MAX_BATCH]))
-                with suppress(TidepoolError):  # they would stop counting within the hour
-                    Caller(transport)(routes.ABANDON_UPLOADS, request)
+            if error.code is not Code.UNAVAILABLE:
+                abandon(transport, uploads.done)
             raise
 
 

@@ -2,18 +2,25 @@
 
 import time
 from collections import deque
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager, suppress
+from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING
 
 from tidepool.client import contents
+from tidepool.client.calls import Caller
+from tidepool.client.fetching import Fetcher, Joined
+from tidepool.client.input_plan import Source, packed_with_fetched
+from tidepool.client.inputs import is_address
 from tidepool.client.progress import Progress, ignore
 from tidepool.client.transport import Transport
 from tidepool.files import wire
 from tidepool.files.environments import packed_software
-from tidepool.files.pack import Packed, pack_inputs
+from tidepool.files.pack import Packed
 from tidepool.files.stillness import require_unchanged, watch_writers
+from tidepool.model import routes
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import Digest
 from tidepool.model.spec import Bundle
@@ -44,11 +51,32 @@ class Batch:
                 self._transport.request("PUT", path, manifest, wait=WAIT_SECONDS)
 
 
+@contextmanager
+def fetching(transport: Transport, progress: Progress) -> Iterator[Fetcher]:
+    """For files that are wanted only as part of other uploads. Afterwards they are charged no more."""
+    fetcher = Fetcher(transport, progress)
+    try:
+        yield fetcher
+    except TidepoolError as error:
+        if error.code is not Code.UNAVAILABLE:
+            abandon(transport, list(fetcher.bundles.values()))
+        raise
+    abandon(transport, list(fetcher.bundles.values()))
+
+
+def abandon(transport: Transport, bundles: Sequence[Bundle]) -> None:
+    with suppress(TidepoolError):  # they would stop counting within the hour
+        for start in range(0, len(bundles), routes.MAX_BATCH):
+            request = routes.UploadsRequest(tuple(bundles[start : start + routes.MAX_BATCH]))
+            Caller(transport)(routes.ABANDON_UPLOADS, request)
+
+
 def upload_inputs(
-    transport: Transport, sources: Iterable[tuple[str, Path]], progress: Progress = ignore
+    transport: Transport, sources: Iterable[tuple[str, Source]], progress: Progress = ignore
 ) -> Bundle:
     """Send whatever the vault lacks of these files, each under its name ("." for a directory's contents)."""
-    return upload(transport, pack_inputs(sources), progress)
+    with fetching(transport, progress) as fetcher:
+        return upload(transport, packed_with_fetched(sources, fetcher), progress)
 
 
 def upload_software(transport: Transport, folder: Path, progress: Progress = ignore) -> Bundle:
@@ -59,19 +87,27 @@ def upload_software(transport: Transport, folder: Path, progress: Progress = ign
 
 
 def upload_container(transport: Transport, name: Path | str, architecture: str, progress: Progress) -> Bundle:
-    from tidepool.client.containers import packed_container
+    from tidepool.client.containers import fetched_container, packed_container
 
+    if is_address(name):
+        with fetching(transport, progress) as fetcher:
+            image = fetcher.fetch(str(name))
+            cached = fetched_container(image.digest, partial(fetcher.download, image), architecture)
+        return upload(transport, cached, progress, is_software=True)
     with packed_container(name, architecture) as packed:
         return upload(transport, packed, progress, is_software=True)
 
 
 def upload(
-    transport: Transport, packed: "Packed | Cached", progress: Progress, *, is_software: bool = False
+    transport: Transport, packed: "Packed | Cached | Joined", progress: Progress, *, is_software: bool = False
 ) -> Bundle:
     path = f"/vault/inputs/{packed.bundle.digest}"
     manifest, sizes = packed.blob(packed.bundle.digest), packed.manifest.parts
 
     def send(part: Digest) -> int:
+        if isinstance(packed, Joined) and (fetched := packed.elsewhere.get(part)):
+            transport.request("PUT", f"{path}/{part}/from/{fetched.digest}", b"", wait=WAIT_SECONDS)
+            return sizes[part]
         transport.request("PUT", f"{path}/{part}", blob := packed.blob(part), wait=WAIT_SECONDS)
         return len(blob)
 

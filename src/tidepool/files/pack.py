@@ -166,7 +166,7 @@ def pack(
             place, status = chosen[path]
             mtime_ns = max(-MAX_MTIME_NS, min(status.st_mtime_ns, MAX_MTIME_NS))
             entry = partial(Entry, path, mode=status.st_mode & mode_bits, mtime_ns=mtime_ns)
-            _imply_directories(entries, path, mtime_ns)
+            imply_directories(entries, path, mtime_ns)
             with reading(place):
                 if stat.S_ISDIR(status.st_mode):
                     entries[path] = entry(Kind.DIRECTORY)
@@ -206,7 +206,7 @@ def _first_name(first_names: dict[tuple[int, int], bytes], path: bytes, status: 
     return first_names.setdefault((status.st_dev, status.st_ino), path) if status.st_nlink > 1 else path
 
 
-def _imply_directories(entries: dict[bytes, Entry], path: bytes, mtime_ns: int) -> None:
+def imply_directories(entries: dict[bytes, Entry], path: bytes, mtime_ns: int) -> None:
     lacking = []
     parent = parent_of(path)
     while parent and parent not in entries:

@@ -89,6 +89,10 @@ class Act(StrEnum):
     POOL_CONTAINER = "pool.container"
     POOL_NOTIFY = "pool.notify"
     POOL_RECOVER = "pool.recover"
+    ORIGIN_ALLOW = "origin.allow"
+    ORIGIN_REMOVE = "origin.remove"
+    DATA_PUT = "data.put"
+    DATA_REMOVE = "data.remove"
     # Of another user's jobs. Any change to one is "job." and the last word of its route.
     JOB_SUBMIT = "job.submit"
     JOB_REMOVE = "job.remove"

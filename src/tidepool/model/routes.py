@@ -21,6 +21,7 @@ from tidepool.model.access import (
     Tokens,
     TokenView,
 )
+from tidepool.model.data import AllowedOrigin, DatasetList, DatasetRequest, DatasetView, Origins
 from tidepool.model.fleet import CampusPlan
 from tidepool.model.ids import JOB_ID_PATTERN, CampusName, HostName, JobId, LabName
 from tidepool.model.job import JobState, Stream
@@ -243,6 +244,7 @@ class Route(Generic[Q, A]):
 
 _JOB = "/v1/jobs/{job}"
 _CHECKPOINTS = f"{_JOB}/checkpoints"
+_DATASET = "/v1/datasets/{name}"
 _TOKENS = "/v1/users/{name}/tokens"
 
 SUBMIT = Route("POST", "/v1/jobs", SubmitRequest, Submitted, "Submit a job or an array")
@@ -284,6 +286,13 @@ DEFAULT_CONTAINER = Route(
 SET_DEFAULT_CONTAINER = Route(
     "POST", "/v1/container", ContainerRequest, Nothing, "Set that container", admin=True
 )
+DATASETS = Route("GET", "/v1/datasets", Nothing, DatasetList, "List your datasets and your group's")
+DATASET = Route("GET", _DATASET, Nothing, DatasetView, "Show one, with its bundle for a job's data")
+PUT_DATASET = Route("POST", _DATASET, DatasetRequest, DatasetView, "Keep an upload under a name")
+REMOVE_DATASET = Route("DELETE", _DATASET, Nothing, DatasetView, "Stop keeping it")
+ORIGINS = Route("GET", "/v1/origins", Nothing, Origins, "List the addresses that the pool may fetch")
+ALLOW_ORIGIN = Route("POST", "/v1/origins", AllowedOrigin, Origins, "Add one", admin=True)
+REMOVE_ORIGIN = Route("POST", "/v1/origins/remove", AllowedOrigin, Origins, "Remove one", admin=True)
 NOTIFY = Route("GET", "/v1/notify", Nothing, NotifyView, "Show where messages go", admin=True)
 SET_NOTIFY = Route("POST", "/v1/notify", Destinations, NotifyView, "Set where messages go", admin=True)
 TEST_NOTIFY = Route("POST", "/v1/notify/{name}", Nothing, Nothing, "Send a user a test message", admin=True)

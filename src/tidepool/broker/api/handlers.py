@@ -5,7 +5,7 @@ from typing import Any, TypeAlias
 
 from msgspec.structs import replace
 
-from tidepool.broker.api import access, live
+from tidepool.broker.api import access, data, live
 from tidepool.broker.api.batches import RawBatch, submit_batch
 from tidepool.broker.api.call import Call
 from tidepool.broker.api.notify import send_test
@@ -134,10 +134,10 @@ async def _output(call: Call, query: OutputQuery) -> OutputPart:
         lambda seen: seen[0].state in FINAL_STATES or seen[0].output.head(query.stream).length > query.offset,
         query.wait,
     )
-    head, data = record.output.head(query.stream), b""
+    head, text = record.output.head(query.stream), b""
     if query.offset < head.length:
-        data = await _read_output(call, record, query.stream, query.offset)
-    return OutputPart(data, head.length, record.state in FINAL_STATES, era)
+        text = await _read_output(call, record, query.stream, query.offset)
+    return OutputPart(text, head.length, record.state in FINAL_STATES, era)
 
 
 async def _read_output(call: Call, record: JobRecord, stream: Stream, offset: int) -> bytes:
@@ -287,6 +287,13 @@ _step(routes.DEFAULT_IMAGE, lambda core, *_: DefaultImage(core.storage.default_i
 _step(routes.SET_DEFAULT_IMAGE, _set_default_image)
 _step(routes.DEFAULT_CONTAINER, lambda core, *_: DefaultContainer(core.storage.default_container))
 _step(routes.SET_DEFAULT_CONTAINER, _set_default_container)
+_step(routes.DATASETS, lambda core, user, *_: core.datasets.visible_to(user))
+_step(routes.DATASET, lambda core, user, name, _: core.datasets.get(user, name))
+_change(routes.PUT_DATASET, data.put_dataset)
+_change(routes.REMOVE_DATASET, lambda core, user, name, _: core.datasets.remove(user, name))
+_step(routes.ORIGINS, lambda core, *_: core.origins.view)
+_step(routes.ALLOW_ORIGIN, data.allow_origin)
+_step(routes.REMOVE_ORIGIN, data.remove_origin)
 _step(routes.NOTIFY, lambda core, *_: core.notices.view())
 _step(routes.SET_NOTIFY, lambda core, _, __, request: core.notices.set_destinations(request))
 _serve(routes.TEST_NOTIFY, send_test)

@@ -21,6 +21,8 @@ def subjects_of(path: str, user: UserName, named: str, request: Request) -> list
         parts = request.submissions if isinstance(request, BatchRequest) else (request,)
         keys = (each.key for each in parts if isinstance(each, SubmitRequest | RerunRequest))
         return [*jobs, *(subject_of_key(user, key) for key in keys if key is not None)]
+    if kind == "datasets":
+        return [(f"{user}/dataset", named)]
     if isinstance(request, NewUsersRequest):
         return [("users", WHOLE), ("tokens", WHOLE)]
     if isinstance(request, JoinTokenRequest | TokenRequest):

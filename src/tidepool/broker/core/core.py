@@ -4,8 +4,10 @@ from collections.abc import Callable, Iterable
 from functools import partial
 
 from tidepool.broker.core.accounts.audit import Audit
+from tidepool.broker.core.accounts.datasets import Datasets
 from tidepool.broker.core.accounts.groups import Groups
 from tidepool.broker.core.accounts.members import Members
+from tidepool.broker.core.accounts.origins import AllowedOrigins
 from tidepool.broker.core.accounts.replacements import Replacements
 from tidepool.broker.core.accounts.storage import Storage
 from tidepool.broker.core.accounts.tokens import Tokens
@@ -101,6 +103,8 @@ class BrokerCore:
         dependencies = self.dependencies = Dependencies(outbox, jobs)
         old_brokers = self.old_brokers = OldBrokers()
         notices = self.notices = Notices(ledger, outbox, audit, accounts, jobs, clock)
+        self.origins = AllowedOrigins(ledger, outbox, audit)
+        self.datasets = Datasets(ledger, outbox, audit, accounts, groups, directory, storage, clock)
         self.admission = Admission(
             outbox,
             jobs,
@@ -108,6 +112,7 @@ class BrokerCore:
             accounts,
             directory,
             storage,
+            self.datasets,
             exports,
             dependencies,
             notices,

@@ -10,9 +10,10 @@ from blake3 import blake3
 from msgspec import Struct, field
 from msgspec.structs import replace
 
+from tidepool.model.campuses import Campuses
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.formats import Format
-from tidepool.model.ids import Address, GroupName, JobId, UserName
+from tidepool.model.ids import Address, Digest, GroupName, JobId, UserName
 from tidepool.model.job import JobRecord, JobState
 from tidepool.model.problem import Problem
 from tidepool.model.reasons import Reason
@@ -61,6 +62,8 @@ class Table(StrEnum):
     POSTING = "posting"  # campus: Appointment
     ATTENDANCE = "attendance"  # campus: Attendance
     INPUTS = "inputs"  # user/digest: Inputs
+    DATASET = "dataset"  # owner/name: Dataset
+    ORIGINS = "origins"  # Origins
     SUBMISSION = "submission"  # id: Submission
     JOB = "job"  # id: JobRecord, or nil for a task that was removed from its array
     NOTIFY = "notify"  # Destinations
@@ -200,6 +203,13 @@ class Appointment(Struct, frozen=True):
     deputy: Address | None = field(default=None, name="standby")  # its hosts keep idle connections to it
 
 
+class Fetched(Struct, frozen=True, array_like=True):
+    """Where an upload came from, so that its origin can be asked whether it has changed."""
+
+    source: str  # the hash of its address, without any signature
+    etag: str = ""
+
+
 class Inputs(Struct, frozen=True):
     number: int  # of the upload; never reused, so a late deletion cannot hit a later upload
     bundle: Bundle
@@ -209,14 +219,35 @@ class Inputs(Struct, frozen=True):
     is_uncharged: bool = field(default=False, name="is_spare")
     is_default_container: bool = False
     excess: int = 0  # bytes of its manifest that are charged too
+    base: int = 0  # the number of another upload of the same user, as `overlaps` explains
+    shared: int = 0  # bytes that it has in common with that one, and is not charged for
+    fetched: Fetched | None = None
 
     @property
     def charge(self) -> int:
-        return self.bundle.size + self.excess
+        return self.bundle.size + self.excess - self.shared
+
+    @property
+    def can_be_base(self) -> bool:
+        return self.whole and not self.is_uncharged
 
     @property
     def is_default(self) -> bool:
         return self.is_default_image or self.is_default_container
+
+
+class Dataset(Struct, frozen=True):
+    number: int  # from the uploads' counter, by which a merge tells a new one from one that was removed
+    owner: UserName
+    name: str
+    bundle: Bundle
+    at: float
+    group: GroupName = ""
+    campuses: Campuses = ()
+
+    @property
+    def key(self) -> str:
+        return Table.DATASET.key(f"{self.owner}/{self.name}")
 
 
 class Kept(Struct, frozen=True):
@@ -260,6 +291,7 @@ class Submission(Struct, frozen=True, omit_defaults=True, gc=False):
     limits: ReleaseRequest | None = None  # that those were released with
     sweep: Sweep | None = None  # begun on its records, which may take many batches
     lender: UserName | None = None  # who uploaded its image or container, if that was the pool's default
+    lenders: dict[Digest, UserName] = {}  # the owners of the colleagues' datasets that it reads
     origins: dict[int, Origin] = {}  # by task, the checkpoints of `rerun_of` that they resume
     may_lack_ends: bool = False  # its cancelled jobs may have committed output that the ledger has lost
     resumes_nothing: bool = False  # it was asked to resume, and none of its jobs had saved
@@ -329,7 +361,11 @@ class Submission(Struct, frozen=True, omit_defaults=True, gc=False):
         """The bundles that it keeps in the vault, and whose each is."""
         spec = self.spec
         bundles = [*spec.uploads, *(origin.bundle for origin in self.origins.values())]
-        return {each: (each == (spec.root or spec.software) and self.lender) or self.user for each in bundles}
+        lent = spec.root or spec.software
+        return {
+            each: (each == lent and self.lender) or self.lenders.get(each.digest, self.user)
+            for each in bundles
+        }
 
 
 def is_oversized(row: Struct) -> bool:

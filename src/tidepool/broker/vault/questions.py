@@ -7,9 +7,10 @@ from msgspec import Struct, field
 from tidepool.broker.core import BrokerCore
 from tidepool.broker.core.placement.uplinks import Shares, Way
 from tidepool.broker.core.recovery.labels import label_for
+from tidepool.broker.core.schema import Fetched, Inputs
 from tidepool.broker.vault.namespace import Namespace, Section
 from tidepool.model.access import Act
-from tidepool.model.errors import Code, TidepoolError
+from tidepool.model.errors import Code, Subcode, TidepoolError
 from tidepool.model.ids import Address, Digest, HostName, JobId, UserName
 from tidepool.model.job import FINAL_STATES, Gap, Output
 from tidepool.model.parents import JobResults
@@ -50,6 +51,9 @@ class Answer(Struct, frozen=True):
     rate: int = 0
     answers: tuple["Answer", ...] = ()  # to `Several`
     results: tuple[JobResults, ...] = ()
+    user: UserName = ""
+    uploads: tuple[Inputs, ...] = ()  # of that user
+    room: int = 0  # for a fetch
 
 
 class _Question(Struct, frozen=True, tag=True):
@@ -179,16 +183,24 @@ class Authenticate(_Question, frozen=True):
 
 
 class OpenInputs(_Question, frozen=True):
-    """Charges the bundle to the user's quota, and pins it."""
+    """Charges the bundle to the user's quota, and pins it.
+
+    With `wants_bases`, a new upload that may overlap others gets those in place of a grant.
+    """
 
     token: str
     bundle: Bundle
     as_user: UserName | None = None
-    excess: int = 0  # as in `Inputs`
+    excess: int = 0  # as in `Inputs`, like the next two
+    base: int = 0
+    shared: int = 0
+    wants_bases: bool = False
 
     def put_to(self, core: BrokerCore) -> Answer:
         user = core.accounts.acting_user(self.token, self.as_user)
-        number = core.storage.open_inputs(user, self.bundle, self.excess)
+        if self.wants_bases and (bases := core.storage.possible_bases(user, self.bundle)):
+            return Answer(user=user, uploads=tuple(bases))
+        number = core.storage.open_inputs(user, self.bundle, self.excess, base=self.base, shared=self.shared)
         return Answer(Grant(Namespace.of_inputs(user, self.bundle.digest, number)))
 
 
@@ -205,10 +217,55 @@ class FinishInputs(_Question, frozen=True):
     """A majority has every part, so jobs may now refer to the bundle."""
 
     namespace: Namespace = field(name="shelf")
+    fetched: Fetched | None = None
 
     def put_to(self, core: BrokerCore) -> Answer:
-        core.storage.finish_inputs(self.namespace.user, *self.namespace.upload)
+        core.storage.finish_inputs(self.namespace.user, *self.namespace.upload, self.fetched)
         return Answer()
+
+
+class AdmitFetch(_Question, frozen=True):
+    """Gives the user, the room that she has, and her last upload from that `source`, as in `Fetched`."""
+
+    token: str
+    as_user: UserName | None
+    address: str = ""  # as a prefix. Without one, it only asks who the user is.
+    source: str = ""
+
+    def put_to(self, core: BrokerCore) -> Answer:
+        user = core.accounts.acting_user(self.token, self.as_user)
+        if self.address and not core.origins.allows(self.address):
+            raise TidepoolError(Code.FORBIDDEN, "That origin is not allowed.", Subcode.ORIGIN_REFUSED)
+        known, room = core.storage.fetched_from(user, self.source), core.storage.quota_left(user)
+        if known and not known.is_uncharged:  # the same bytes again would cost nothing
+            room = max(room, 0) + known.bundle.size
+        return Answer(user=user, uploads=(known,) if known else (), room=room)
+
+
+class KeepFetched(_Question, frozen=True):
+    """As if an upload that was fetched earlier had been made again."""
+
+    token: str
+    as_user: UserName | None
+    bundle: Digest
+
+    def put_to(self, core: BrokerCore) -> Answer:
+        user = core.accounts.acting_user(self.token, self.as_user)
+        number = core.storage.open_inputs(user, core.storage.was_fetched(user, self.bundle))
+        core.storage.finish_inputs(user, self.bundle, number)
+        return Answer()
+
+
+class ReadFetched(_Question, frozen=True):
+    token: str
+    as_user: UserName | None
+    bundle: Digest
+
+    def put_to(self, core: BrokerCore) -> Answer:
+        user = core.accounts.acting_user(self.token, self.as_user)
+        bundle = core.storage.was_fetched(user, self.bundle)
+        core.storage.pin(user, self.bundle)
+        return Answer(Grant(inputs_namespace(core, user, self.bundle), bundle))
 
 
 class AskVerdicts(_Question, frozen=True, tag="Fates"):
@@ -255,6 +312,9 @@ Question: TypeAlias = (
     | OpenInputs
     | WriteInputs
     | FinishInputs
+    | AdmitFetch
+    | KeepFetched
+    | ReadFetched
     | AskVerdicts
     | ShareUplinks
     | BookCatchUp

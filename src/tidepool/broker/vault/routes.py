@@ -26,6 +26,7 @@ from tidepool.broker.vault.questions import (
     ListResults,
     Question,
     ReadCheckpoint,
+    ReadFetched,
     ReadInputs,
     ReadResults,
     WriteCheckpoint,
@@ -35,6 +36,7 @@ from tidepool.broker.vault.questions import (
 from tidepool.broker.vault.service import Vault
 from tidepool.files import wire
 from tidepool.files.blobs import MAX_BLOB_BYTES
+from tidepool.model.data import FetchRequest
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import Digest, JobId
 from tidepool.model.job import Stream
@@ -53,6 +55,7 @@ DOWNLOADS = 128
 USERS_AT_ONCE = 4  # at least, so that one who is slow cannot take every turn
 TURNS_A_CAMPUS = 64  # of each of those. Its hosts' may be long, and must not hold up users or other campuses.
 RECENT_INPUTS_BYTES = 32 << 20  # kept as they were verified, since an array's jobs all ask for the same
+MAX_FETCH_REQUEST_BYTES = 64 << 10
 REASSURE_SECONDS = 1.5
 LEAVE_SECONDS = 240.0  # less than a host waits, or the uplinks' room would go to those that have given up
 
@@ -77,6 +80,9 @@ def routes(
         web.get(ping.KEY_PATH, public.get_ping_key),
         web.put(f"/vault/inputs/{_BUNDLE}", public.offer_inputs),
         web.put(f"/vault/inputs/{_BUNDLE}/{_DIGEST}", public.put_inputs_part),
+        web.put("/vault/fetches/{key:[0-9A-Za-z_-]{1,64}}", public.fetch),
+        web.get(f"/vault/fetched/{_BUNDLE}/{_DIGEST}", public.get_fetched, allow_head=False),
+        web.put(f"/vault/inputs/{_BUNDLE}/{_DIGEST}/from/{{source:[0-9a-f]{{64}}}}", public.copy_fetched),
         web.get("/vault/results", public.get_batch_of_results, allow_head=False),
         web.get(f"{job}/results", public.get_small_results, allow_head=False),
         web.get(f"{job}/results/{_DIGEST}", public.get_results, allow_head=False),
@@ -153,6 +159,26 @@ class _Public:
     async def put_inputs_part(self, request: web.Request) -> web.Response:
         bundle = request.match_info["bundle"]
         return await self._put_part(request, WriteInputs(bearer_token(request), bundle, acting_as(request)))
+
+    async def fetch(self, request: web.Request) -> web.Response:
+        token, key = bearer_token(request), request.match_info["key"]
+        check_range("the length of the request", length_of(request), 1, MAX_FETCH_REQUEST_BYTES)
+        url = wire.parse(await body_of(request), FetchRequest).url
+        return json_response(await self._vault(Vault.fetch, token, acting_as(request), key, url))
+
+    async def get_fetched(self, request: web.Request) -> web.StreamResponse:
+        question = ReadFetched(bearer_token(request), acting_as(request), request.match_info["bundle"])
+        return await self._download(request, question)
+
+    async def copy_fetched(self, request: web.Request) -> web.Response:
+        token, user, names = bearer_token(request), acting_as(request), request.match_info
+        source, _ = await self._vault(Vault.grant, ReadFetched(token, user, names["source"]))
+        target, brokers = await self._vault(Vault.grant, WriteInputs(token, names["bundle"], user))
+        async with self._uploads.of(request):
+            await self._patiently(
+                request, self._vault(Vault.copy_part, source, target, brokers, names["digest"])
+            )
+        return json_response({})
 
     async def offer_checkpoint(self, request: web.Request) -> web.Response:
         host, job, bundle = require_member(request, Role.HOST), _job(request), request.match_info["bundle"]

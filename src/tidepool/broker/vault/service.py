@@ -14,6 +14,7 @@ from tidepool.broker.vault.condition import Fullness
 from tidepool.broker.vault.contents import Contents
 from tidepool.broker.vault.disk import Disk
 from tidepool.broker.vault.duty_cycle import DutyCycle
+from tidepool.broker.vault.fetches import Fetches
 from tidepool.broker.vault.leader_client import LeaderClient, LocalCore
 from tidepool.broker.vault.levels import ANSWER_SECONDS, Levels
 from tidepool.broker.vault.namespace import Namespace, Write
@@ -25,14 +26,15 @@ from tidepool.broker.vault.questions import (
     FinishInputs,
     Grant,
     OpenCheckpoint,
-    OpenInputs,
     Question,
 )
 from tidepool.broker.vault.replicas import Replicas
 from tidepool.broker.vault.upkeep import Collector, keep_log_short, keep_mending, scrub
+from tidepool.broker.vault.uploads import Uploads, offered_manifest
 from tidepool.files import blobs, segments, wire
-from tidepool.files.bundle import BundleManifest, excess_of, parse_manifest, read_part, require_paid_for
+from tidepool.files.bundle import parse_manifest, read_part
 from tidepool.files.wire import LARGE_BLOB_BYTES, SMALL_BUNDLE_BYTES, Wanted
+from tidepool.model.data import FetchView
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import Address, CampusName, Digest, HostName, JobId, UserName
 from tidepool.model.job import Gap, Head, ResultsReceipt, SegmentReceipt, Stream
@@ -64,6 +66,8 @@ class Vault:
         self._levels = Levels(self.replicas, self.catch_up)
         self._output_reads = 0
         self._contents = Contents(self.replicas)
+        self._uploads = Uploads(self.replicas, self._contents, self.ask)
+        self._fetches = Fetches(self.replicas, self._uploads, self.ask)
         self.collector = Collector(self.replicas, self._contents, self.leader_client)
 
     async def run(self) -> None:
@@ -73,6 +77,7 @@ class Vault:
                 tasks.create_task(_repeat(self.collector.round, BETWEEN_COLLECTIONS))
                 tasks.create_task(self.peers.uplinks.keep_shares(self.leader_client.shares))
                 tasks.create_task(_repeat(partial(scrub, self.replicas, {}), BETWEEN_SCRUBS))
+                tasks.create_task(self._fetches.run())
                 tasks.create_task(keep_mending(self.replicas))
                 tasks.create_task(self.replicas.disk.condition.run())
                 tasks.create_task(keep_log_short(self.replicas))
@@ -289,9 +294,9 @@ class Vault:
     async def offer_results(
         self, grant: Grant, brokers: Brokers, digest: Digest, blob: bytes, output_length: int
     ) -> Wanted:
-        manifest = await self.replicas.off_loop(_offered_manifest, digest, blob)
+        manifest = await self.replicas.off_loop(offered_manifest, digest, blob)
         _require_room_for_results(grant, manifest.size, output_length)
-        if parts := await self._offer(grant.namespace, brokers, digest, blob, manifest):
+        if parts := await self._uploads.lacking(grant.namespace, brokers, digest, blob, manifest):
             return Wanted(parts)
         return Wanted(
             (), self._signer.results(grant.namespace.name, Bundle(digest, manifest.size), grant.series)
@@ -317,22 +322,22 @@ class Vault:
     async def offer_inputs(
         self, token: str, digest: Digest, blob: bytes, as_user: UserName | None = None
     ) -> Wanted:
-        def opening(bundle: Bundle) -> Question:
-            return OpenInputs(token, bundle, as_user, excess_of(bundle, blob))
+        return Wanted((await self._uploads.offer(token, as_user, digest, blob)).wanted)
 
-        return await self._offer_upload(opening, digest, blob)
+    async def fetch(self, token: str, as_user: UserName | None, key: str, url: str) -> FetchView:
+        return await self._fetches.poll(token, as_user, key, url)
+
+    async def copy_part(self, source: Grant, target: Grant, brokers: Brokers, digest: Digest) -> None:
+        """From one upload to another of the same user's."""
+        blob = await self.read_bundle_blob(source, digest)
+        await self.put_part(target.namespace, brokers, target.namespace.upload[0], digest, blob)
 
     async def offer_checkpoint(
         self, host: HostName, job: JobId, digest: Digest, blob: bytes, root: Digest = ""
     ) -> Wanted:
-        return await self._offer_upload(partial(OpenCheckpoint, host, job, root=root), digest, blob)
-
-    async def _offer_upload(
-        self, opening: Callable[[Bundle], Question], digest: Digest, blob: bytes
-    ) -> Wanted:
-        manifest = await self.replicas.off_loop(_offered_manifest, digest, blob)
-        grant, brokers = await self.grant(opening(Bundle(digest, manifest.size)))
-        parts = await self._offer(grant.namespace, brokers, digest, blob, manifest)
+        manifest = await self.replicas.off_loop(offered_manifest, digest, blob)
+        grant, brokers = await self.grant(OpenCheckpoint(host, job, Bundle(digest, manifest.size), root))
+        parts = await self._uploads.lacking(grant.namespace, brokers, digest, blob, manifest)
         if not parts:
             if grant.label:
                 await self.replicas.write(Write(grant.namespace, dict([blobs.encode(grant.label)])), brokers)
@@ -348,16 +353,6 @@ class Vault:
             raise TidepoolError(Code.INVALID, "The part is not of the size that its manifest states.")
         await self.replicas.write(Write(namespace, {digest: blob}), brokers)
 
-    async def _offer(
-        self, namespace: Namespace, brokers: Brokers, digest: Digest, blob: bytes, manifest: BundleManifest
-    ) -> tuple[Digest, ...]:
-        lacking = await self.replicas.not_on_majority(namespace, [digest, *manifest.parts], brokers)
-        if (size := sum(manifest.parts.get(part, 0) for part in lacking)) > LARGE_BLOB_BYTES:
-            await self.replicas.require_room(namespace, size, brokers)  # before any of it is sent
-        if digest in lacking:
-            await self.replicas.write(Write(namespace, {digest: blob}), brokers)
-        return tuple(part for part in lacking if part != digest)
-
     async def _size_of_part(self, namespace: Namespace, bundle: Digest, digest: Digest) -> int:
         _, parts = await self._contents.manifest(namespace, bundle)
         if digest not in parts:
@@ -371,13 +366,8 @@ def _bundle_of(grant: Grant) -> Bundle:
     return grant.bundle
 
 
-def _offered_manifest(digest: Digest, blob: bytes) -> BundleManifest:
-    require_paid_for(manifest := parse_manifest(digest, blob), blob)
-    return manifest
-
-
 def _check_small_bundle(digest: Digest, given: dict[Digest, bytes]) -> Bundle:
-    manifest = _offered_manifest(digest, given.get(digest, b""))
+    manifest = offered_manifest(digest, given.get(digest, b""))
     if not wire.fits_one_request(manifest):
         raise TidepoolError(Code.TOO_LARGE, "Results of this size must be offered, and sent part by part.")
     if given.keys() != {digest, *manifest.parts}:

@@ -2,7 +2,7 @@
 
 import os
 import stat
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
@@ -29,6 +29,20 @@ def packed_container(name: Path | str, architecture: str) -> Iterator[Packed | c
     else:
         with packed_root(Path(name).resolve()) as packed:
             yield packed
+
+
+def fetched_container(digest: str, download: Callable[[Path], Path], architecture: str) -> cache.Cached:
+    """Unpacks here a file that the pool has fetched, since a broker runs no tool on a user's image."""
+
+    def unpack(root: Path) -> list[str]:
+        path = download(root.with_name("fetched"))
+        if not (sif.is_sif(path) or oci.transport_of(path)):
+            raise TidepoolError(Code.INVALID, "The container's address holds no SIF file or image archive.")
+        image = _image(str(path), architecture)
+        assert image
+        return image.unpack(root)
+
+    return cache.bundle_of(Image(digest, unpack), architecture)
 
 
 def _image(name: str, architecture: str) -> Image | None:

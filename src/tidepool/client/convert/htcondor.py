@@ -17,6 +17,7 @@ from tidepool.client.convert.conversion import (
 )
 from tidepool.client.convert.submit_file import Queue, read_queues
 from tidepool.client.convert.sweeping import Job, in_shell, marked, sweep_of
+from tidepool.client.inputs import is_address
 from tidepool.model.errors import TidepoolError
 from tidepool.model.limits import MAX_ARRAY, MAX_PRIORITY
 from tidepool.model.spec import CHECKPOINT_EXIT_CODE, NOTIFY_END, NOTIFY_HELD, REGISTRY_PREFIX, Resources
@@ -42,7 +43,7 @@ def _events(text: str) -> tuple[str, ...]:
 
 
 def _image(text: str) -> str:
-    if "://" in text.removeprefix(REGISTRY_PREFIX):
+    if "://" in text.removeprefix(REGISTRY_PREFIX) and not is_address(text):
         raise ValueError(text)
     return text
 
@@ -137,8 +138,12 @@ def _job(queue: Queue, variables: Mapping[str, str]) -> Job:
         queue.conversion.remark(queue.statements[key].line if key in queue.statements else queue.line, why)
 
     inputs, results = (_paths(value(f"transfer_{each}_files")) for each in ("input", "output"))
-    if any("://" in path for path in inputs):
+    if any("://" in path and not is_address(path) for path in inputs):
         remark("transfer_input_files", NO_NETWORK)
+    elif any(map(is_address, inputs)):
+        remark(
+            "transfer_input_files", "The pool fetches an address only if `tidepool origins list` allows it."
+        )
     if value("transfer_output_files") == '""':
         remark("transfer_output_files", "Every file that a job makes is kept, unless `results` names some.")
     if stdin := value("input").removeprefix(os.devnull):
@@ -146,7 +151,11 @@ def _job(queue: Queue, variables: Mapping[str, str]) -> Job:
     for key in filter(value, ("initialdir", "initial_dir")):
         remark(key, "Inputs come from there, but `tidepool fetch --into` chooses where results go.")
     folder = value("initialdir") or value("initial_dir")
-    inputs = [os.path.join(folder, path) for path in inputs if "://" not in path]
+    inputs = [
+        path if is_address(path) else os.path.join(folder, path)
+        for path in inputs
+        if is_address(path) or "://" not in path
+    ]
     program = value("executable").strip('"')
     if not (program or value("shell")):
         raise queue.conversion.refusal(queue.line, "No `executable` comes before it.")

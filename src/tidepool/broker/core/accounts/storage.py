@@ -6,15 +6,17 @@ reused. For inputs, the mark is the write that drops their record, because an up
 
 from collections import Counter, OrderedDict, defaultdict
 from collections.abc import Iterable
+from heapq import nsmallest
 
 from msgspec.structs import replace
 
+from tidepool.broker.core.accounts import overlaps
 from tidepool.broker.core.accounts.users import Accounts
 from tidepool.broker.core.jobs.family import Family
 from tidepool.broker.core.jobs.records import SUBMISSION_COUNTER, Jobs, looked_after_by
 from tidepool.broker.core.outbox import Outbox
 from tidepool.broker.core.placement.directory import Directory
-from tidepool.broker.core.schema import Inputs, LedgerRows, Table
+from tidepool.broker.core.schema import Fetched, Inputs, LedgerRows, Table
 from tidepool.broker.core.settings import Clock
 from tidepool.model import limits
 from tidepool.model.campuses import allows
@@ -58,6 +60,9 @@ class Storage:
         self._pins: OrderedDict[tuple[UserName, Digest], float] = OrderedDict()  # soonest to expire first
         self._claims: Counter[tuple[UserName, Digest]] = Counter()  # finished offers, less submissions
         self._uncharged: defaultdict[UserName, dict[Digest, int]] = defaultdict(dict)  # with their sizes
+        self._large: defaultdict[UserName, dict[int, Inputs]] = defaultdict(dict)  # by their numbers
+        self._dependents: dict[int, dict[int, Inputs]] = {}  # by their base's number, and their own
+        self._fetched: dict[tuple[UserName, str], Inputs] = {}  # the latest of each source
         self._exporting: dict[JobId, set[tuple[UserName, Digest]]] = {}
         self.default_image: Bundle | None = None
         self.image_lender: UserName = ""
@@ -67,8 +72,12 @@ class Storage:
         self._twins: defaultdict[JobId, list[JobId]] = defaultdict(list)
         for name, twin in ledger.rows(Table.TWIN, str):
             self._twins[name.partition("/")[0]].append(twin)
-        for name, inputs in ledger.rows(Table.INPUTS, Inputs):
+        rows = list(ledger.rows(Table.INPUTS, Inputs))
+        bases = {inputs.number for _, inputs in rows if inputs.can_be_base}
+        for name, inputs in rows:
             user, _, digest = name.partition("/")
+            if inputs.base and inputs.base not in bases:  # as a merge, a restore or 0.5 may leave it
+                inputs = overlaps.without_base(inputs)
             if inputs.is_default_image:
                 self.default_image, self.image_lender = inputs.bundle, user
             if inputs.is_default_container:
@@ -196,7 +205,32 @@ class Storage:
         others = [each for each in self._jobs.invited.get(job, ()) if each != host]
         self._jobs.invited[job] = (*others, host)[-MAX_INVITATIONS:]
 
-    def open_inputs(self, user: UserName, bundle: Bundle, excess: int = 0, freed: int = 0) -> int:
+    def possible_bases(self, user: UserName, bundle: Bundle) -> list[Inputs]:
+        """For a new upload, those of that user's that are nearest to it in size."""
+        if bundle.size < overlaps.LEAST_BYTES or (user, bundle.digest) in self._inputs:
+            return []
+        return nsmallest(
+            overlaps.CANDIDATES,
+            filter(self._takes_dependents, self._large[user].values()),
+            key=lambda each: (abs(each.bundle.size - bundle.size), -each.number),
+        )
+
+    def _takes_dependents(self, base: Inputs) -> bool:
+        return base.can_be_base and len(self._dependents.get(base.number, ())) < overlaps.MOST_ON_A_BASE
+
+    def fetched_from(self, user: UserName, source: str) -> Inputs | None:
+        inputs = self._fetched.get((user, source))
+        return inputs if inputs and inputs.whole else None
+
+    def was_fetched(self, user: UserName, digest: Digest) -> Bundle:
+        inputs = self._inputs.get((user, digest))
+        if not (inputs and inputs.whole and inputs.fetched):
+            raise TidepoolError(Code.NOT_FOUND, "The pool no longer has what it fetched. Submit it again.")
+        return inputs.bundle
+
+    def open_inputs(
+        self, user: UserName, bundle: Bundle, excess: int = 0, freed: int = 0, base: int = 0, shared: int = 0
+    ) -> int:
         """Begins or resumes an upload, pins it for a while, and returns its number."""
         limits.check_bundle(bundle)
         known = self._inputs.get((user, bundle.digest))
@@ -207,25 +241,28 @@ class Storage:
         if known and known.is_uncharged:
             self.charge_again(user, [known.bundle])
         if known is None or known.bundle != bundle:
-            self._require_room(user, bundle.size + excess - freed - (known.charge if known else 0))
+            new = Inputs(0, bundle, excess=excess)
+            if base in self._large[user] and self._takes_dependents(self._large[user][base]):
+                new = overlaps.on_base(new, base, shared)
+            self._require_room(user, new.charge - freed - (known.charge if known else 0))
             self._outbox.boundary()
-            self._store(
-                user, bundle.digest, Inputs(self._outbox.issue(UPLOAD_COUNTER), bundle, excess=excess)
-            )
+            self._store(user, bundle.digest, replace(new, number=self._outbox.issue(UPLOAD_COUNTER)))
             self._drop_uncharged_beyond_quota(user)
         self.pin(user, bundle.digest)
         return self._inputs[user, bundle.digest].number
 
-    def finish_inputs(self, user: UserName, digest: Digest, number: int) -> None:
+    def finish_inputs(
+        self, user: UserName, digest: Digest, number: int, fetched: Fetched | None = None
+    ) -> None:
         """A majority of the vaults has every part."""
         inputs = self._inputs.get((user, digest))
         if inputs is None or inputs.number != number:
             raise TidepoolError(Code.CONFLICT, "The upload took too long and was dropped. Upload it again.")
         self.pin(user, digest)
         self._claims[user, digest] += 1
-        if not inputs.whole:
+        if not inputs.whole or fetched not in (None, inputs.fetched):
             self._outbox.boundary()
-            self._store(user, digest, replace(inputs, whole=True))
+            self._store(user, digest, replace(inputs, whole=True, fetched=fetched or inputs.fetched))
 
     def take_salvaged(self, user: UserName, bundle: Bundle, number: int) -> None:
         """An upload that was finished in writes which the ledger has lost."""
@@ -372,17 +409,51 @@ class Storage:
 
     def _store(self, user: UserName, digest: Digest, inputs: Inputs | None) -> None:
         key = Table.INPUTS.key(f"{user}/{digest}")
-        self._uncharged[user].pop(digest, None)
-        if (old := self._inputs.pop((user, digest), None)) and not old.is_uncharged:
-            self._input_bytes[user] -= old.charge
+        old = self._inputs.get((user, digest))
+        if old and old.number in self._dependents and not (inputs and inputs.can_be_base):
+            inputs = self._hand_on(user, old, inputs)
+        if old:
+            self._leave(user, digest, old)
         if inputs is None:
             self._outbox.delete(key)
             return
         self._enter(user, digest, inputs)
         self._outbox.put(key, inputs)
 
+    def _hand_on(self, user: UserName, base: Inputs, left: Inputs | None) -> Inputs | None:
+        """Others pay for what they shared with a base that is charged no more. `left` is its new row."""
+        dependents = self._dependents[base.number].copy()
+        heir, *others = overlaps.rebased(base, list(dependents.values()))
+        for each in (heir, *others):
+            if len(self._dependents.get(each.base, ())) >= 2 * overlaps.MOST_ON_A_BASE:
+                each = overlaps.without_base(each)
+            self._store(user, each.bundle.digest, each)
+        if left and left.number == base.number and heir.can_be_base:
+            return overlaps.on_base(left, heir.number, dependents[heir.number].shared)
+        return left
+
+    def _leave(self, user: UserName, digest: Digest, old: Inputs) -> None:
+        del self._inputs[user, digest]
+        self._uncharged[user].pop(digest, None)
+        self._large[user].pop(old.number, None)
+        if not old.is_uncharged:
+            self._input_bytes[user] -= old.charge
+        if old.base:
+            del self._dependents[old.base][old.number]
+            if not self._dependents[old.base]:
+                del self._dependents[old.base]
+        if old.fetched and self._fetched.get((user, old.fetched.source)) is old:
+            del self._fetched[user, old.fetched.source]
+
     def _enter(self, user: UserName, digest: Digest, inputs: Inputs) -> None:
         self._inputs[user, digest] = inputs
+        if inputs.bundle.size >= overlaps.LEAST_BYTES:
+            self._large[user][inputs.number] = inputs
+        if inputs.base:
+            self._dependents.setdefault(inputs.base, {})[inputs.number] = inputs
+        if inputs.fetched:
+            latest = self._fetched.get(key := (user, inputs.fetched.source), inputs)
+            self._fetched[key] = max(inputs, latest, key=lambda each: each.number)
         if inputs.is_uncharged:
             self._uncharged[user][digest] = inputs.charge
         else:

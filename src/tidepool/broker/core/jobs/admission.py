@@ -8,6 +8,7 @@ from itertools import filterfalse, islice
 import msgspec
 from msgspec.structs import replace
 
+from tidepool.broker.core.accounts.datasets import Datasets
 from tidepool.broker.core.accounts.storage import Storage
 from tidepool.broker.core.accounts.users import Accounts
 from tidepool.broker.core.jobs.campuses import confined
@@ -103,6 +104,7 @@ class Admission:
         accounts: Accounts,
         directory: Directory,
         storage: Storage,
+        datasets: Datasets,
         exports: Exports,
         dependencies: Dependencies,
         notices: Notices,
@@ -116,6 +118,7 @@ class Admission:
         self._accounts = accounts
         self._directory = directory
         self._storage = storage
+        self._datasets = datasets
         self._exports = exports
         self._dependencies = dependencies
         self._notices = notices
@@ -128,6 +131,7 @@ class Admission:
         submission = replace(submission, sources=request.sources)
         with self._settling(user, request.spec.uploads):
             limits.check_spec(request.spec)
+            submission = self._datasets.lent_to(submission)
             return self._repeat_of(submission) or self._admit(submission, request.spec.array or 1)
 
     def rerun(self, user: UserName, job: JobId, request: RerunRequest) -> Submitted:
@@ -233,6 +237,7 @@ class Admission:
         limits.check_sources(submission.sources)
         if rerun_of:
             self._dependencies.require_unchanged(rerun_of.submission.gathered, submission.spec)
+            submission = replace(submission, lenders=rerun_of.submission.lenders)
         submission = self._bound(confined(submission, self._jobs, self._directory))
         user, spec = submission.user, submission.spec
         demand = Demand.of(submission, spec.needs)

@@ -8,7 +8,6 @@ from tidepool.broker.core.schema import Submission
 from tidepool.model.campuses import Campuses, allows
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.fleet import HostState
-from tidepool.model.ids import JobId
 
 
 def confined(submission: Submission, jobs: Jobs, directory: Directory) -> Submission:
@@ -16,11 +15,10 @@ def confined(submission: Submission, jobs: Jobs, directory: Directory) -> Submis
     spec = submission.spec
     campuses = spec.campuses
     if not submission.rerun_of:
-        _require_known(campuses, directory)
+        require_known(campuses, directory)
     for parent in spec.read_jobs:
-        campuses = _narrowed(
-            campuses, jobs.owned(submission.user, parent)[0].submission.spec.campuses, parent
-        )
+        theirs = jobs.owned(submission.user, parent)[0].submission.spec.campuses
+        campuses = narrowed(campuses, theirs, f"The results of {parent}")
         if submission.rerun_of and campuses != spec.campuses:  # the first run's children would read it
             raise TidepoolError(
                 Code.INVALID,
@@ -33,18 +31,18 @@ def confined(submission: Submission, jobs: Jobs, directory: Directory) -> Submis
     return replace(submission, spec=replace(spec, campuses=campuses))
 
 
-def _narrowed(own: Campuses, parents: Campuses, parent: JobId) -> Campuses:
+def narrowed(own: Campuses, parents: Campuses, what: str) -> Campuses:
     both = tuple(each for each in own if allows(parents, each))
     if own and not both:
         raise TidepoolError(
             Code.INVALID,
-            f"The results of {parent} must stay on {_listed(parents)}, and this job is bound to "
-            f"{_listed(own)}, by its `campuses` or by other results that it reads.",
+            f"{what} must stay on {_listed(parents)}, and this job is bound to "
+            f"{_listed(own)}, by its `campuses` or by other results or datasets that it reads.",
         )
     return both or parents
 
 
-def _require_known(campuses: Campuses, directory: Directory) -> None:
+def require_known(campuses: Campuses, directory: Directory) -> None:
     for campus in campuses:
         if campus not in directory.campuses:
             known = _listed(tuple(sorted(directory.campuses))) or "no campus"

@@ -26,6 +26,7 @@ from tidepool.broker.core.recovery import twins
 from tidepool.broker.core.schema import (
     LEAST_SKIP,
     Account,
+    Dataset,
     Inputs,
     Kept,
     LedgerRows,
@@ -84,6 +85,7 @@ class _Merger:
             chance = int.from_bytes(blake3(_encode(sorted(ours.raw(Table.TERM)))).digest())
             self._last_number += LEAST_SKIP + chance % LEAST_SKIP
         self._floors = ours.floors()
+        self._shared_names = {(each.group, each.name) for _, each in ours.rows(Table.DATASET, Dataset)}
         self._skipped = SkippedNumbers(ours)
         self._keys = {
             (each.user, each.key): int(job) for job, each in ours.rows(Table.SUBMISSION, Submission)
@@ -102,6 +104,7 @@ class _Merger:
                 yield {Table.USER.key(user): _encode(replace(account, admin=False))}
         for key, page in pages_to_add(self._ours, self._theirs).items():
             yield {key: page}
+        yield from self._datasets()
         lost = [each for each in self._their_jobs.numbers() if self._skipped.has(SUBMISSION_COUNTER, each)]
         yield from self._links_to_reruns(set(lost))
         for key, row in self._theirs.raw(Table.NOTICE).items():
@@ -118,6 +121,19 @@ class _Merger:
                 revocation
             ):
                 yield {Table.OWED.key(name): _encode(revocation)} | _claim(REVOCATION_COUNTER, int(name))
+
+    def _datasets(self) -> Iterator[Writes]:
+        """Those that were put there. One whose name has been taken here comes back under another."""
+        for _, dataset in self._theirs.rows(Table.DATASET, Dataset):
+            if not self._skipped.has(UPLOAD_COUNTER, dataset.number):
+                continue
+            ours = self._ours.row(Table.DATASET, f"{dataset.owner}/{dataset.name}", Dataset)
+            upload = self._upload(dataset.owner, dataset.bundle)
+            if upload is None or (ours and ours.bundle == dataset.bundle):
+                continue
+            if ours or (dataset.group and (dataset.group, dataset.name) in self._shared_names):
+                dataset = replace(dataset, name=f"{dataset.name[:40]}-{dataset.number}")
+            yield upload | {dataset.key: _encode(dataset)} | _claim(UPLOAD_COUNTER, dataset.number)
 
     def _links_to_reruns(self, lost: set[int]) -> Iterator[Writes]:
         """A job that both ledgers knew lists the reruns that come back, since those stand for it."""

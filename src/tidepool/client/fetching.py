@@ -1,0 +1,142 @@
+"""Has the pool fetch files from their origins. None of their bytes passes through this machine."""
+
+import os
+import threading
+from collections.abc import Iterable, Mapping
+from concurrent.futures import FIRST_EXCEPTION, ThreadPoolExecutor, wait
+from functools import cache, cached_property
+from pathlib import Path
+from typing import TYPE_CHECKING
+
+import msgspec
+from msgspec.structs import replace
+
+from tidepool.client.inputs import is_s3, require_address
+from tidepool.client.progress import Progress
+from tidepool.client.transport import Transport
+from tidepool.files import blobs, wire
+from tidepool.files.blobs import BlobSource
+from tidepool.files.bundle import Entry, is_safe_path, read_index, read_manifest, shown
+from tidepool.files.pack import Description, Packed, imply_directories
+from tidepool.files.sources import clash
+from tidepool.files.unpack import unpack
+from tidepool.model.data import FetchRequest, FetchView
+from tidepool.model.errors import Code, TidepoolError
+from tidepool.model.ids import Digest
+from tidepool.model.spec import DATA_ENTRY, Bundle
+
+if TYPE_CHECKING:
+    from tidepool.client.s3 import Signer
+
+AT_ONCE = 8
+WAIT_SECONDS = 5.0  # a broker answers within a second, once it has found the leader
+PROGRESS_SECONDS = 0.25
+MOST_STARTS = 6  # of one fetch, on brokers that then died or could not store it
+
+
+class Fetcher:
+    """It fetches an address once, however often it is asked."""
+
+    def __init__(self, transport: Transport, progress: Progress) -> None:
+        self._transport, self._progress = transport, progress
+        self.bundles: dict[str, Bundle] = {}
+
+    def fetch(self, address: str) -> Bundle:
+        self.fetch_all([address])
+        return self.bundles[address]
+
+    def fetch_all(self, addresses: Iterable[str]) -> None:
+        views = {each: FetchView() for each in addresses if each not in self.bundles}
+        urls = {each: self._url_of(each) for each in views}
+        stop = threading.Event()
+        with ThreadPoolExecutor(AT_ONCE) as threads:
+            pending = {threads.submit(self._follow, each, url, views, stop) for each, url in urls.items()}
+            try:
+                while pending:
+                    ended, pending = wait(pending, PROGRESS_SECONDS, FIRST_EXCEPTION)
+                    for each in ended:
+                        each.result()
+                    done, total = (sum(getattr(v, n) for v in views.values()) for n in ("done", "total"))
+                    self._progress(done // 2, total // 2)
+            finally:
+                stop.set()
+
+    def source_of(self, bundle: Bundle) -> BlobSource:
+        path = f"/vault/fetched/{bundle.digest}"
+        return lambda digest: self._transport.request("GET", f"{path}/{digest}", wait=WAIT_SECONDS).body
+
+    def download(self, bundle: Bundle, folder: Path) -> Path:
+        unpack(bundle, self.source_of(bundle), folder)
+        return folder / DATA_ENTRY
+
+    @cached_property
+    def _signer(self) -> "Signer":
+        from tidepool.client.s3 import Signer
+
+        return Signer()
+
+    def _url_of(self, address: str) -> str:
+        require_address(address)
+        return self._signer.signed(address) if is_s3(address) else address
+
+    def _follow(self, address: str, url: str, views: dict[str, FetchView], stop: threading.Event) -> None:
+        path, request = f"/vault/fetches/{os.urandom(12).hex()}", msgspec.json.encode(FetchRequest(url))
+        starts = set()
+        while not stop.is_set():
+            try:
+                answer = self._transport.request("PUT", path, request, wait=WAIT_SECONDS)
+            except TidepoolError as error:
+                raise _explained(error, address) from None
+            view = views[address] = wire.parse(answer.body, FetchView)
+            if view.bundle:
+                self.bundles[address] = view.bundle
+                return
+            starts.add(view.start)
+            if len(starts) > MOST_STARTS:
+                raise TidepoolError(
+                    Code.UNAVAILABLE, "The brokers keep losing what they fetch. See `tidepool brokers`."
+                )
+
+
+def _explained(error: TidepoolError, address: str) -> TidepoolError:
+    if error.code is Code.NOT_FOUND:
+        return TidepoolError(error.code, "This pool fetches no addresses until its brokers are upgraded.")
+    if is_s3(address) and error.code in (Code.INVALID, Code.FORBIDDEN):
+        how = f"That is {address[:200]}, with the endpoint, region and keys of your AWS settings."
+        return TidepoolError(error.code, f"{error} {how}", error.subcode)
+    return error
+
+
+class Joined(Description):
+    """Stands in for a `Packed`, with fetched files besides. The pool has their parts `elsewhere`."""
+
+    def __init__(self, packed: Packed, addresses: Mapping[str, str], fetcher: Fetcher) -> None:
+        """`addresses` are by the names that they land under."""
+        entries, data = {each.path: each for each in packed.entries}, list(packed.manifest.data)
+        self.elsewhere: dict[Digest, Bundle] = {}
+        for name, address in sorted(addresses.items()):
+            source = cache(fetcher.source_of(bundle := fetcher.fetch(address)))
+            [entry], parts = read_index(bundle, source), read_manifest(bundle, source).data
+            _add(entries, replace(entry, path=os.fsencode(name)))
+            data += parts
+            self.elsewhere |= {part.digest: bundle for part in parts}
+        self.entries, self.found, self._packed = list(entries.values()), packed.found, packed
+        super().__init__(self.entries, data)
+        fetched = sorted((os.fsencode(name), fetcher.fetch(each).digest) for name, each in addresses.items())
+        self.digest_without_times = blobs.digest_of(
+            msgspec.msgpack.encode((packed.digest_without_times, fetched))
+        )
+
+    def blob(self, digest: Digest) -> bytes:
+        return (
+            blobs.encode(self.contents[digest])[1] if digest in self.contents else self._packed.blob(digest)
+        )
+
+
+def _add(entries: dict[bytes, Entry], entry: Entry) -> None:
+    if not is_safe_path(entry.path):
+        raise TidepoolError(Code.INVALID, f"{shown(entry.path)} is not a path inside the job's directory.")
+    if entry.path in entries:
+        raise clash(entry.path)
+    imply_directories(entries, entry.path, entry.mtime_ns)
+    entries[entry.path] = entry
