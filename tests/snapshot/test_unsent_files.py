@@ -37,6 +37,7 @@ def begin(start, request, monkeypatch):
         "x=$(cat d/own.ini); echo $x >d/own.ini",
         "echo more >>d/own.ini; echo new >d/own.ini",
         "mv d/own.ini moved; cat moved",
+        "ln d/own.ini linked; cat linked; rm linked",
         "python3 -c \"import os; os.utime('d/own.ini')\"",
         f'python3 -c "{MAP % "pass"}"',
         f'python3 -c "{MAP % "os.ftruncate(f, 99)"}"',

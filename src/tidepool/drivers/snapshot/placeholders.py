@@ -17,7 +17,7 @@ from tidepool.files import tree
 from tidepool.files.cursor import Cursor, Place
 from tidepool.model.unsent import LIST, MARK, MOST_UNSENT, Unsent
 
-MOST_OWN_WATCHES = 20_000  # a user has some 60,000 for 8 GB, so further files are watched by their folders
+MOST_OWN_WATCHES = 5_000  # all jobs share some 60,000 for 8 GB, so further files are watched by their folders
 _MOST_LIST_BYTES = 128 << 20
 _ACCESS, _MODIFY, _ATTRIB, _CLOSE, _OPEN = 0x1, 0x2, 0x4, 0x18, 0x20
 _MOVED_FROM, _MOVED_TO, _DELETE, _OVERFLOW, _IGNORED, _NO_LINKS = 0x40, 0x80, 0x200, 0x4000, 0x8000, 0x2000000
@@ -83,6 +83,7 @@ class _Placeholder:
     path: bytes
     inode: int
     size: int
+    changed_at: int
 
 
 class Watch:
@@ -99,6 +100,7 @@ class Watch:
                 marked = [each for each in tree.walk(walker, work) if is_placeholder(each.status)]
                 for place, status in marked:
                     self._add(*cursor.beside(place), place.path, status)
+            self.forget()
         except BaseException:
             self.close()
             raise
@@ -131,27 +133,36 @@ class Watch:
             raise Used(os.fsdecode(file.path))
         changed = {each.inode: each for key in self._changed if (each := self._watched.get(key))}
         self._changed.clear()
+        # A folder's watch hears nothing of a hard link elsewhere, but making one changes the file's time.
+        by_folder = {each.inode: each for (_, name), each in self._watched.items() if name}
         with Cursor(force=True) as cursor:
-            for _, status in tree.walk(cursor, self._work) if changed else ():
+            for _, status in tree.walk(cursor, self._work) if changed or by_folder else ():
+                if (file := by_folder.get(status.st_ino)) and file.changed_at != status.st_ctime_ns:
+                    if file.inode not in changed:
+                        raise Used(os.fsdecode(file.path))
+                    file.changed_at = status.st_ctime_ns
                 if status.st_ino in changed and not (
                     is_placeholder(status) and status.st_mode & stat.S_IRUSR
                 ):
                     raise Used(os.fsdecode(changed[status.st_ino].path))
 
     def forget(self) -> None:
-        """What the host itself has done since `check_still`."""
+        """Drops the events of what the host itself has just done."""
         for _ in self._events():
             pass
 
     def _add(self, folder: int, name: bytes, path: bytes, status: os.stat_result) -> None:
         if not status.st_mode & stat.S_ISUID:
             os.chmod(name, status.st_mode | stat.S_ISUID, dir_fd=folder)
+            status = os.stat(name, dir_fd=folder)
         if len(self._watched) < MOST_OWN_WATCHES or status.st_nlink > 1:
             within, mask, name = name, _USES | _NO_LINKS, b""
         else:
             within, mask = b".", _USES | _MOVED_FROM | _MOVED_TO | _DELETE
         watch = _libc.inotify_add_watch(self.descriptor, b"/proc/self/fd/%d/%s" % (folder, within), mask)
-        self._watched[_checked(watch), name] = _Placeholder(path, status.st_ino, status.st_size)
+        self._watched[_checked(watch), name] = _Placeholder(
+            path, status.st_ino, status.st_size, status.st_ctime_ns
+        )
 
     def _release(self, key: tuple[int, bytes], file: _Placeholder) -> None:
         """The job has replaced its contents, unless it only gave it another size."""
