@@ -37,7 +37,8 @@ def _named_by(process: str, paths: set[str]) -> set[str]:
     folder = os.readlink(f"/proc/{process}/cwd")
     texts = os.fsdecode(Path(f"/proc/{process}/cmdline").read_bytes()).split("\0")
     script = Path(folder, next((each for each in texts[1:] if not each.startswith("-")), ""))
-    if os.path.isfile(script) and script.stat().st_size <= SCRIPT_BYTES:
+    is_ours = str(script).startswith(("/dev/fd/", "/dev/stdin", "/proc/self/"))  # as from `bash <(...)`
+    if not is_ours and os.path.isfile(script) and script.stat().st_size <= SCRIPT_BYTES:
         texts.append(os.fsdecode(script.read_bytes()))
     words = {*texts, *_WORD.findall(" ".join(texts))}
     names = set(map(os.path.basename, words)) & set(map(os.path.basename, paths))
