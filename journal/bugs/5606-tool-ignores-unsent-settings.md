@@ -1,6 +1,6 @@
 # 5606: a tool in a Snakemake job ran without its undeclared settings
 
-State: partly fixed. Found by independent testing of connectors.
+State: fixed. Found by independent testing of connectors.
 
 **Cause.** A file that is not sent is an unreadable placeholder, and `configparser` skips what it cannot read.
 
@@ -19,4 +19,4 @@ That missed a name that is computed, or built into an installed tool.
 
 **Second fix.** The host [watches readable placeholders](../unsent-files.md), so any tool that opens one fails its job by name. Variables, and what the Snakefile's own programs write, are stated limits. `tests/snapshot/test_unsent_files.py` has the watch's tests.
 
-**Open.** A file in a folder that was not listed has no placeholder. The expected failure is `test_nor_without_settings_in_a_folder_too_large_to_list`.
+**Third fix.** A file in `.git`, or in a folder beyond the first 5,000 names, had no placeholder. A job now gets [every name, or is refused](../unsent-files.md#every-name-or-a-refusal). Files outside the project are [9500](9500-a-tool-ignores-a-file-outside-the-project.md).

@@ -28,6 +28,7 @@ def placeholders(
     used = {
         each for each in used if not is_in(each, own) and ".snakemake" not in each.relative_to(root).parts
     }
+    more = {each for each in more if each.name not in _NEVER_LISTED}
     owned, names = (
         set(map(str, own)),
         {str(each) for each in used | more if (each in used or each.parent in used) and not is_in(each, own)},
