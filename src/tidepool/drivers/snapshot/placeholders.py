@@ -137,10 +137,10 @@ class Watch:
         by_folder = {each.inode: each for (_, name), each in self._watched.items() if name}
         with Cursor(force=True) as cursor:
             for _, status in tree.walk(cursor, self._work) if changed or by_folder else ():
-                if (file := by_folder.get(status.st_ino)) and file.changed_at != status.st_ctime_ns:
-                    if file.inode not in changed:
-                        raise Used(os.fsdecode(file.path))
-                    file.changed_at = status.st_ctime_ns
+                if (known := by_folder.get(status.st_ino)) and known.changed_at != status.st_ctime_ns:
+                    if known.inode not in changed:
+                        raise Used(os.fsdecode(known.path))
+                    known.changed_at = status.st_ctime_ns
                 if status.st_ino in changed and not (
                     is_placeholder(status) and status.st_mode & stat.S_IRUSR
                 ):
