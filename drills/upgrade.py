@@ -1,17 +1,19 @@
 """Upgrades a real pool from one commit to another, node by node and under load, and checks every answer.
 
-    python -m drills.upgrade --old e6ae0a1 [--new HEAD] [--brokers 3] [--hosts-first]
+    python -m drills.upgrade --old 7b7da0f5 [--new HEAD] [--brokers 3] [--hosts-first]
 
-Users keep the old client throughout. Long jobs run across the whole upgrade, and short ones keep arriving.
+Users keep the old client throughout. Long jobs run until the upgrade is over, and short ones keep arriving.
 """
 
 import argparse
+import secrets
 import signal
 import sys
 import tempfile
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from itertools import count
 from pathlib import Path
 from typing import Any
@@ -29,6 +31,8 @@ from tidepool.node.renewal import LAST_RETRY_SECONDS, expiry_of
 
 LONG_JOBS = 5
 STREAMS_OF_SHORT_JOBS = 2
+LONG_SECONDS = 24 * 3600.0  # unless they are told to finish
+FINISH = f"/tmp/finish-{secrets.token_hex(8)}"  # as a long job sees it
 SHORT_SECONDS = 2.0
 QUEUED_SECONDS = 8
 SETTLE_SECONDS = 3.0  # after each step, so that each mixture of versions has to work
@@ -55,11 +59,11 @@ class Drill:
         (fleet := self._folder / "fleet.toml").write_bytes(msgspec.toml.encode({"campus": campuses}))
         self.old("local", "up", self.pool, "--fleet", fleet, "--brokers", brokers)
 
-    def run(self, length: float, *, hosts_first: bool) -> None:
+    def run(self, *, hosts_first: bool) -> None:
         print(f"The pool holds {self._backlog.lay_down(pause=QUEUED_SECONDS)}.")
         with ThreadPoolExecutor(LONG_JOBS + STREAMS_OF_SHORT_JOBS) as users:
-            jobs = [self.old.submit(f"long-{number}", KIND, length) for number in range(LONG_JOBS)]
-            work = [users.submit(self._see_through, job, length) for job in jobs]
+            jobs = [self.old.submit(f"long-{n}", KIND, LONG_SECONDS, FINISH) for n in range(LONG_JOBS)]
+            work = [users.submit(self._see_through, job) for job in jobs]
             work += [users.submit(self._keep_submitting, number) for number in range(STREAMS_OF_SHORT_JOBS)]
             try:
                 self._long = {job: {"saved_checkpoint": 0} for job in jobs}
@@ -70,6 +74,7 @@ class Drill:
                 else:
                     self._upgrade_servers()
                     self._upgrade_hosts()
+                self._finish(jobs)
             except BaseException:
                 for job in jobs:  # or their followers would keep the drill waiting
                     self.old("cancel", job)
@@ -143,11 +148,22 @@ class Drill:
         if view["saved_checkpoint"] < self._long[job]["saved_checkpoint"]:
             raise WrongAnswer(f"the saved checkpoint of job {job} went back")
         if view["ended_at"]:
-            raise WrongAnswer(
-                f"job {job} was {view['state']} before the upgrade ended. Is --length too short?"
-            )
+            raise WrongAnswer(f"job {job} was {view['state']} before the upgrade ended: {view['reason']}")
         self._long[job] = view
         return view
+
+    def _finish(self, jobs: list[str]) -> None:
+        """Repeats itself, as a job may be between hosts."""
+        deadline = time.monotonic() + PATIENCE_SECONDS
+        while jobs := [job for job in jobs if not self.old.json("status", job)["ended_at"]]:
+            if time.monotonic() > deadline:
+                raise WrongAnswer(f"jobs {jobs} do not finish")
+            for process in Path("/proc").iterdir():  # a job's /tmp may be in memory, and seen only there
+                with suppress(OSError):
+                    command = (process / "cmdline").read_bytes()
+                    if command.startswith(b"python3\0") and FINISH.encode() in command:
+                        Path(f"{process}/root{FINISH}").touch()
+            time.sleep(0.5)
 
     def _keep_submitting(self, stream: int) -> None:
         for number in count():
@@ -155,9 +171,10 @@ class Drill:
             if self._upgraded.is_set():
                 return
 
-    def _see_through(self, job: str, length: float) -> None:
+    def _see_through(self, job: str, length: float | None = None) -> None:
         """Checks the output as it was followed, and that the new client reads the same."""
-        followed = self.old("logs", job, "-f")
+        followed = self.old("logs", job, "-f", patience=length and PATIENCE_SECONDS)
+        length = length or KIND.step * sum(line.startswith("step ") for line in followed.splitlines())
         self.old.check(job, KIND, length, followed, self._folder / "answers" / job)
         if self.new("logs", job) != followed:
             raise WrongAnswer(f"the output of job {job} changed after it was followed")
@@ -194,7 +211,6 @@ def main() -> None:
     parser.add_argument("--new", default="HEAD", metavar="COMMIT")
     parser.add_argument("--brokers", type=int, choices=(1, 3), default=3)
     parser.add_argument("--hosts-first", action="store_true", help="the reverse of the manual's order")
-    parser.add_argument("--length", type=float, default=240, help="of a long job, in seconds")
     parser.add_argument("--folder", type=Path, help="a new one, for the pool and its logs")
     options = parser.parse_args()
     folder = options.folder or Path(tempfile.mkdtemp(prefix="tidepool-upgrade-"))
@@ -202,7 +218,7 @@ def main() -> None:
     drill = Drill(folder.absolute(), options.old, options.new)
     drill.bring_up(options.brokers)
     try:
-        drill.run(options.length, hosts_first=options.hosts_first)
+        drill.run(hosts_first=options.hosts_first)
     except WrongAnswer as error:
         sys.exit(f"FAILED: {error}. The logs are in {drill.pool}.")
     finally:

@@ -45,10 +45,10 @@ class Version:
         other._environment = self._environment | {"TIDEPOOL_CONFIG": str(client_file)}
         return other
 
-    def __call__(self, *arguments: object) -> str:
+    def __call__(self, *arguments: object, patience: float | None = PATIENCE_SECONDS) -> str:
         command = [sys.executable, "-m", "tidepool.cli", *map(str, arguments)]
         done = subprocess.run(
-            command, env=self._environment, capture_output=True, text=True, timeout=PATIENCE_SECONDS
+            command, env=self._environment, capture_output=True, text=True, timeout=patience
         )
         if done.returncode:
             raise Refused(done)
@@ -62,13 +62,13 @@ class Version:
     def json(self, *arguments: object) -> Any:
         return json.loads(self(*arguments, "--json"))
 
-    def submit(self, key: str, kind: JobClass, length: float) -> str:
+    def submit(self, key: str, kind: JobClass, length: float, until: str = "") -> str:
         """The standard job, as every release takes it: with the default kind of checkpoint, and offers."""
         batch = Batch("admin", kind, (Task(length, 8 * MB),))
         with tempfile.TemporaryDirectory() as scratch:
             arguments = submit_arguments(key, batch, Path(scratch))
             arguments.remove(f"--checkpoint={kind.checkpoint}")
-            arguments[-1] = json.dumps(json.loads(arguments[-1]) | {"offers": True})
+            arguments[-1] = json.dumps(json.loads(arguments[-1]) | {"offers": True, "until": until})
             return self("submit", *arguments).strip()
 
     def check(self, job: str, kind: JobClass, length: float, output: str, folder: Path) -> None:
