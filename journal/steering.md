@@ -62,11 +62,11 @@ An array of 30 such jobs ran with `max_running = 5`, under 110 random edits and 
 | Only the memory that no job has reserved | A full host has none, though most jobs use far less than they ask for. |
 | **What the other jobs are not using, under one limit for them all** | The sum is as in 0.5.1, and the job that is too large meets its own limit first. What only the kernel sees now counts at a sample. |
 
-None of these was tried against a real cgroup, only against a made-up tree.
+The last was tried under Linux 6.1 in an emulated machine, with plain processes in place of sandboxes. A job lived at four times its limit, a runaway was killed and its neighbour was not, and the peak of all was their limit. The tests use a made-up tree.
 
 What users and owners lose:
 
-- With cgroups, a job that has borrowed memory can cost a neighbour its unsaved work, if that one grows in the seconds before the borrower is saved. The kernel then kills the largest, which is restored and uses no retry.
+- With cgroups, a job that has borrowed memory can cost a neighbour its unsaved work, if that one grows in the seconds before the borrower is saved. The kernel then kills the largest, which is restored and uses no retry ([9650](bugs/9650-a-borrower-costs-a-neighbour-its-work.md)).
 - A hold for a limit comes later, by the time that the save takes.
 - A small job whose directory is in memory keeps room there for its whole `disk`, so it may move for memory that is set aside and unused.
 

@@ -99,3 +99,14 @@ async def test_memory_that_only_the_kernel_sees_counts(jobs, start):
     (cgroup,) = (path for path in jobs.iterdir() if path.is_dir())
     (cgroup / "memory.stat").write_text(f"shmem {1000 * MIB}\n")
     assert (await job.finish()).cause is Cause.MEMORY_LIMIT
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="9650: a borrower may hold what a neighbour wants"
+)
+def test_a_borrower_leaves_a_neighbour_all_of_its_limit(jobs):
+    large, small = (cgroups.JobCgroup(jobs, Resources(size * MIB), 600 * MIB) for size in (500, 50))
+    large.make()
+    small.make()
+    together, borrowers = (int((path / "memory.max").read_text()) for path in (jobs, small.path))
+    assert together - borrowers >= 500 * MIB
