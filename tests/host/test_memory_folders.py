@@ -9,7 +9,7 @@ import pytest
 from tidepool.model.views import Role
 from tidepool.node.service import unit_text
 
-SIZE = "from tidepool.host import memory_folders; print(memory_folders.size())"
+SIZE = "from tidepool.drivers.sandbox import memory_folders; print(memory_folders.size())"
 
 
 def size_when_mounted(options):
