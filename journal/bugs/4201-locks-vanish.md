@@ -47,6 +47,12 @@ Later snapshots pass the marks on. A job with nothing in doubt gets no such filt
 
 **Cost.** Such a job fails though it might have unlocked the file before it closed it, and `F_GETSIG` shows 63. Its locks take a round trip to process 1.
 
-**Not doubted.** A mapping whose own descriptor is closed is not compared with the descriptors of another process that maps the same file. Workers that each map a file and lock it through a second open would otherwise all fail.
+## Another process's descriptor
+
+A mapping whose own descriptor was closed was compared only with its own process's. If another process that mapped the file still had that open file, its lock ended too soon, in silence.
+Doubting all such descriptors would fail workers that each map a file and lock it through a second open. So the process now borrows each with `pidfd_getfd` while it is frozen, and the kernel is asked as before.
+
+It is not asked if it has POSIX locks on the file, which closing the copy would end, or beyond 2,000 tries, which 45 such workers reach. Yama may refuse the borrowing too, which we could not try.
+Those descriptors are doubted, so a later lock fails the job aloud. If one is locked already, the snapshot is declined.
 
 Tests: tests/snapshot/test_mapped_locks.py, and "POSIX locks through an inherited descriptor" in tests/snapshot/test_shared_state.py.

@@ -145,6 +145,43 @@ async def test_one_that_an_older_mapping_might_not_hold_fails_the_job_aloud(star
     assert result.outcome.detail.startswith("it locked '/work/f' after a restore")
 
 
+BOTH_MAP = """
+file = os.open('f', 2); worker(lambda: (new(P, 1, file), os.close(file), %s))
+kept = new(2 * P, 1, other := os.open('f', 2)); os.close(other)
+"""
+POSIX_LOCK = "fcntl.lockf(os.open('f', 2), fcntl.LOCK_EX, 1, P)"
+
+
+@pytest.mark.parametrize("taker", TAKERS)
+@pytest.mark.parametrize("steps", ["move(); move(); take(file)", "take(file); move(); move()"])
+async def test_a_lock_is_held_by_the_mapping_of_another_process_that_closed_it(moved, steps, taker):
+    end = "; os.close(file); assert is_locked(); join(); assert not is_locked()"
+    await moved(PROGRAM + TAKERS[taker] + TOOLS + BOTH_MAP % 0 + steps + end)
+
+
+async def test_if_that_one_cannot_be_asked_the_lock_fails_the_job_aloud(start):
+    job = await start(python=PROGRAM + TAKERS["flock"] + TOOLS + BOTH_MAP % POSIX_LOCK + "move(); take(file)")
+    assert await job.at_move()
+    await job.restore(await job.save())
+    job.go_on()
+    assert (await job.finish()).outcome.detail.startswith("it locked '/work/f' after a restore")
+
+
+async def test_or_declines_the_snapshot_while_it_lasts(start):
+    job = await start(python=PROGRAM + TAKERS["flock"] + TOOLS + BOTH_MAP % POSIX_LOCK + "take(file); move()")
+    assert await job.at_move()
+    with pytest.raises(Declined, match="Another process's mapping of /work/f"):
+        await job.save()
+
+
+async def test_workers_may_each_map_a_file_and_lock_it_through_a_second_open(moved):
+    program = """
+def before(): new(P, 1, first := os.open('f', 2)); os.close(first); return os.open('f', 2)
+for _ in range(8): worker(before, lambda file: not take(file, True))
+move(); move(); join(); assert not is_locked()"""
+    await moved(PROGRAM + TAKERS["flock"] + TOOLS + program)
+
+
 @pytest.mark.parametrize("taker", TAKERS)
 async def test_such_a_job_may_lock_whatever_it_opens_afresh(moved, taker):
     program = f"{MANY}; take(old := open('g', 'w')); move(); take(old); take(other := os.open('f', 2)); move(); assert is_locked()"

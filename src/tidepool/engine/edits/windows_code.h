@@ -6,6 +6,7 @@
 #define MOVE_AND_KEEP (MREMAP_MAYMOVE | 4) /* MREMAP_DONTUNMAP */
 #define LONGEST_WINDOW (512UL << 30)
 #define MOST_REBUILT (2UL << 30)
+#define UNANSWERED 2
 
 static struct closed_file *closed_files;
 static struct window {
@@ -210,13 +211,27 @@ static int are_of_one_file(int pid, struct vm_area_list *vmas, const VmaEntry *l
 	return is_joined;
 }
 
-/* A `use` is a mapping's address, or a descriptor's complement. */
+/* The process borrows the other's descriptor for a moment. Yama, or a full table, may refuse that. */
+static int is_mapped_through_anothers(struct window *it, const VmaEntry *e, int owner, int descriptor)
+{
+	long process = call_for(it, __NR_pidfd_open, owner), copy = process < 0 ? -1 : call_for(it, __NR_pidfd_getfd, process, descriptor);
+	int found = copy < 0 ? UNANSWERED : is_mapped_through(it, e, copy);
+
+	if (copy >= 0)
+		call_for(it, __NR_close, copy);
+	if (process >= 0)
+		call_for(it, __NR_close, process);
+	return found;
+}
+
+/* A `use` is a mapping's address, or a descriptor's complement. Another process's has its pid in the upper half. */
 static int shares_its_file_with(int pid, struct vm_area_list *vmas, const VmaEntry *e, long use)
 {
+	struct window it = { .pid = pid, .code = place_for_code(vmas, e->start) };
 	struct vma_area *other;
 
 	if (use < 0)
-		return is_mapped_through(&(struct window){ .pid = pid, .code = place_for_code(vmas, e->start) }, e, ~use);
+		return ~use >> 32 ? is_mapped_through_anothers(&it, e, ~use >> 32, ~use) : is_mapped_through(&it, e, ~use);
 	list_for_each_entry(other, &vmas->h, list)
 		if (other->e->start == use)
 			return are_of_one_file(pid, vmas, e, other->e);
@@ -235,6 +250,8 @@ static int say_through_which(int pid, struct vm_area_list *vmas, const VmaEntry 
 		return -(errno != ENOENT);
 	while (!found && read(question, &use, sizeof(use)) > 0)
 		found = shares_its_file_with(pid, vmas, e, use);
+	if (found == UNANSWERED)
+		found = 1, use = 0;
 	if (found < 0 || ftruncate(question, 0) || pwrite(question, &use, found * sizeof(use), 0) < 0) {
 		pr_perror("Cannot tell which mappings hold a file's lock");
 		return -1;

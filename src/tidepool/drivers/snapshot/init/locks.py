@@ -18,7 +18,7 @@ from tidepool.drivers.snapshot.init import later_locks
 from tidepool.drivers.snapshot.init.borrowing import Borrowed
 from tidepool.drivers.snapshot.init.job import Descriptor, Job, MappedFile, Mapping, Process, read, write
 from tidepool.drivers.snapshot.init.nameless import TOPS
-from tidepool.drivers.snapshot.init.part import Part, lasting
+from tidepool.drivers.snapshot.init.part import Part, lasting, passing
 from tidepool.drivers.snapshot.layout import SHARED_FILES
 
 TYPE_CHECKING = False  # importing `typing` would slow every start
@@ -36,6 +36,8 @@ _USE, _ROW = struct.Struct("q"), struct.Struct("8q")
 _KCMP = 312
 _FEW = 64
 _MOST_UNLOCKED = 1000  # mappings that are asked about. Each try adds a millisecond to the pause.
+_MOST_BORROWED = 2000  # tries of other processes' descriptors that have no lock
+_UNANSWERED = _USE.pack(0)  # as the process could not borrow another's descriptor
 _NONE = (0, False, fcntl.F_UNLCK, 0, 0)  # so that the next snapshot too can tell an open file without locks
 
 
@@ -48,10 +50,11 @@ class MappedLocks(Part):
         self._questions: list[str] = []
         self._in_doubt: list[Descriptor] = []  # whose open files may have mappings that were not asked about
         self._unasked: dict[str, list[int]] = {}  # by question, the descriptors that it leaves out
+        self._others: dict[str, tuple[list[Descriptor], list[Descriptor]]] = {}  # see `_held_by_others`
         self._later_locks = later_locks.LaterLocks()
 
     def check(self, job: Job) -> None:
-        self._files, self._in_doubt, self._unasked = [], [], {}
+        self._files, self._in_doubt, self._unasked, self._others = [], [], {}, {}
         files = {_name(file.views[0][1]): file for file in job.mapped_files(("/",))}
         own = {name for name, file in files.items() if _is_own(file)}
         data = {name for name, file in files.items() if all("x" not in its.rights for _, its in file.views)}
@@ -81,13 +84,24 @@ class MappedLocks(Part):
     ) -> None:
         """Which descriptor or earlier mapping has the same open file. CRIU leaves that one, or none."""
         earlier: dict[int, dict[int, int]] = {}
+        others = _held_by_others(views, descriptors)
+        has_room = sum(len(others[process.pid]) for process, _ in views) <= _MOST_BORROWED
+        # Closing a borrowed descriptor would end the process's POSIX locks.
+        lockers = {
+            each.pid for each in descriptors if "POSIX" in read(f"/proc/{each.pid}/fdinfo/{each.number}")
+        }
         for process, mapping, numbers in _likeliest_first(views, descriptors):
             uses = [~number for number in numbers[:tries]]
             if has_closed and _origin(mapping) not in (starts := earlier.setdefault(process.pid, {})):
                 uses += [*starts.values()][:_FEW]
                 starts[_origin(mapping)] = mapping.start
             self._questions.append(path := _question(job, process, mapping))
-            self._unasked[path] = numbers[tries:]
+            self._unasked[path], theirs = numbers[tries:], others[process.pid]
+            asked = [
+                each for each in theirs if process.pid not in lockers and (has_room or "lock" in each.info)
+            ]
+            self._others[path] = theirs, asked
+            uses += map(_anothers, asked)
             with open(path, "wb") as file:
                 file.writelines(map(_USE.pack, uses))
 
@@ -108,15 +122,22 @@ class MappedLocks(Part):
     def _doubt_the_untied(
         self, job: Job, views: "list[View]", descriptors: "list[Descriptor]", files: "list[OpenFile]"
     ) -> None:
-        """A mapping is only compared with its own process's descriptors, and not with all of many."""
+        """A mapping is not compared with all of many descriptors, nor always with other processes'."""
         tied = {id(mapping) for file in files if file[2] for _, mapping in file[1]}
         if not (untied := [(process, mapping) for process, mapping in views if id(mapping) not in tied]):
             return
         left_out = {(view[0].pid, at) for view in untied for at in self._unasked[_question(job, *view)]}
+        for path in (_question(job, *view) for view in untied):
+            theirs, asked = self._others[path]
+            answered = set() if _answer(path) == _UNANSWERED else set(asked)
+            for each in (each for each in theirs if each not in answered):
+                if _locks_of(each):
+                    raise passing(f"Another process's mapping of {each.target} may hold a lock on it")
+                left_out.add((each.pid, each.number))
         mappers = {process.pid for process, _ in views}
         for same in _by_open_file(descriptors):
             is_elsewhere = mappers.isdisjoint(each.pid for each in same)
-            if "lock" not in same[0].info and (
+            if not _locks_of(same[0]) and (
                 is_elsewhere or any((each.pid, each.number) in left_out for each in same)
             ):
                 self._in_doubt += same
@@ -145,6 +166,30 @@ def _likeliest_first(
         for at, mapping in enumerate(mappings):
             first = max(0, at * len(numbers) // len(mappings) - 1)
             yield process, mapping, numbers[first : first + 2][::-1] + numbers[first + 2 :] + numbers[:first]
+
+
+def _held_by_others(views: "list[View]", descriptors: "list[Descriptor]") -> "dict[int, list[Descriptor]]":
+    """For each process that maps the file, a descriptor of each open file that it may have had and closed.
+
+    One that no such process holds is left out unless it is locked, as it is cheaper to doubt it.
+    """
+    mappers = {process.pid for process, _ in views}
+    held = [
+        (same[0], {each.pid for each in same})
+        for same in _by_open_file(descriptors)
+        if _can_be_locked(same[0]) and int(same[0].info["flags"], 8) & os.O_ACCMODE != os.O_WRONLY
+    ]
+    held = [(each, pids) for each, pids in held if pids & mappers or _locks_of(each)]
+    return {pid: [each for each, pids in held if pid not in pids] for pid in mappers}
+
+
+def _anothers(descriptor: Descriptor) -> int:
+    return ~(descriptor.pid << 32 | descriptor.number)
+
+
+def _answer(question: str) -> bytes:
+    with open(question, "rb") as answer:
+        return answer.read()
 
 
 def _question(job: Job, process: Process, mapping: Mapping) -> str:
@@ -230,11 +275,12 @@ def _open_files(
     """Of one inode. The kernel does not say which mapping has a lock, but only who took an flock."""
     files: list[OpenFile] = [(_locks_of(same[0]), [], same) for same in _by_open_file(descriptors)]
     by_use = {(each.pid, _USE.pack(~each.number)): file for file in files for each in file[2]}
+    borrowed = {_USE.pack(_anothers(each)): file for file in files for each in file[2]}
     by_origin: dict[tuple[int, int], OpenFile] = {}
     by_process: dict[int, list[OpenFile]] = {}  # those without a descriptor
     for process, mapping in views:
-        with open(_question(job, process, mapping), "rb") as answer:
-            file = by_use.get((process.pid, answer.read())) or by_origin.get((process.pid, _origin(mapping)))
+        answer, origin = _answer(_question(job, process, mapping)), (process.pid, _origin(mapping))
+        file = by_use.get((process.pid, answer)) or borrowed.get(answer) or by_origin.get(origin)
         if not file:
             file = [], [], []
             by_process.setdefault(process.pid, []).append(file)
