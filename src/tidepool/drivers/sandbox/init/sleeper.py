@@ -37,6 +37,7 @@ def settle() -> None:
     count = None
     while count != (count := _count(_status(_task))) or count is None:
         time.sleep(0.0005)  # it is called asleep just before it leaves its CPU
+        read_proc(_task, "syscall")  # which waits for that, even if it was preempted on the way
     with open(f"/proc/{_task}/comm", "wb", buffering=0) as name:
         name.write(_NAME + count)
     libc.tgkill(os.getpid(), int(os.path.basename(_task)), _SIGCONT)
