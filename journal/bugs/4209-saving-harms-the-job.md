@@ -1,6 +1,6 @@
 # 4209: saving harms the running job
 
-State: partly fixed. A FIFO in use can still take the place of one that is deleted or in use. The last section is the latest.
+State: fixed. The last section is today's design. The judging by files' times and by timing, which earlier ones describe, is deleted.
 
 **Found by** independent testing of snapshots.
 
@@ -10,7 +10,7 @@ State: partly fixed. A FIFO in use can still take the place of one that is delet
 | A raw terminal's read returned fewer than VMIN bytes. | It was not known as a transfer. | Its rest is read, with `poll` for the timer between bytes. |
 | A writer made a plain file in place of a FIFO that had been moved. | A restarted `open` looks its path up again. | See below. If the FIFO moves just as the dump begins, the instance is lost. |
 
-**Test.** `tests/snapshot/test_unharmed_waits.py`.
+**Test.** `tests/snapshot/test_unharmed_waits.py` and `test_fifo_waiters.py`.
 
 ## A FIFO that has moved
 
@@ -52,3 +52,33 @@ That ends the cases in which only the new FIFO is in use, or the first is open o
 **Left.** If the new FIFO has a pipe anyway, and the first is deleted or has one too, nothing that a process can see differs from the sound case.
 
 **Not tested.** A BPF program at the entry of `fifo_open` would note each thread's inode, and so tell for certain. It is in [a patch](../../experiments/fifo_opens.patch). Our kernel refused to load it, even for root, so it has never run. Finding the function took 0.09 s, which every agent would pay.
+
+## Knocking
+
+The kernel does tell which FIFO a thread waits at, by whom it wakes. The engine now spares each thread that sleeps in such a wait, and holds all the others first. The agent then knocks at the FIFO that each waiter's path names, and if that wakes nobody, at the job's other FIFOs. A waiter that no knock wakes is at a deleted one.
+
+A knock is one `open` for reading with `O_NONBLOCK` and `O_DIRECT`. Linux opens the FIFO, refuses the flag, and closes it again.
+
+| Waiter | What a knock at its FIFO does |
+|---|---|
+| A reader | It wakes, finds no writer and sleeps again, which its count of context switches shows. |
+| A writer | Its `open` succeeds. An inotify watch with `O_ASYNC` signals that very thread from within the call, so its tracer has it before its program runs. The descriptor is checked and closed, and the thread is parked as if it had been interrupted. |
+
+So the earlier belief was wrong, that no tracer can catch a call's end without interrupting it. The knock's own `open` fails, and so raises no event.
+
+After such a dump every thread is parked, and the waiters are let go first. Until now a process that was computing ran on at once, and could find a waiter missing or take its FIFO's name.
+
+| Option | Why not |
+|---|---|
+| Hand each `mknod` to process 1, and follow every FIFO's names with inotify | Not built. A signal can call a handed-over call off, so `mkfifo` could fail with EINTR. Each call-off also counts as a possible exit with 85 (7302), so a snapshot could fail a loop of `mkfifo`. |
+| Watch every folder | A FIFO can come and go before a new folder is watched, and each file that a job makes would cost an event. |
+| Knock before the dump, while the job runs | Another writer could slip through the knock, and a wait that began after it would be unknown. |
+| Catch the writer with a breakpoint, or by sharing its core | The first changes code that other threads run, and the second is a race. |
+
+**What cannot be known.** The snapshot is declined, with the waits unharmed, if several writers wait and one's FIFO has moved or gone, since a knock would let the wrong one through. So it is if the job would hear the knock, by inotify or `O_ASYNC`, or the FIFO is on a read-only mount, where others may use it.
+If a writer turns out to be at another writer's FIFO, or two have one path and different FIFOs, a wait has been ended, and the job goes back to its last save.
+
+**A waiter that is awake.** Closing another descriptor of its FIFO wakes a reader for a moment, and the engine then takes it for a thread that runs. So the job is sent back if the engine has interrupted the `open` of a thread that it did not spare, unless that thread was in another call when the snapshot was asked for, or has read or written since. Such an `open` is as young as the snapshot, and is made again like one that had yet to begin.
+The price is that a tight loop which only opens and closes FIFOs can be sent back.
+
+**Wrong turns.** A thread that has just gone to sleep can stay on the scheduler's queue, and then shows no `wchan`. Reading its `syscall` first waits for that. With two writers at one FIFO, 1 run in 30 lost the job, because inotify merged the second's event with the first's before that had been signalled. With two watches each, none of 120 did.

@@ -10,7 +10,7 @@ import struct
 import threading
 import time
 from collections.abc import Callable, Iterable
-from concurrent.futures import Future
+from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import suppress
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -22,10 +22,11 @@ from tidepool import process_tree
 from tidepool.drivers.sandbox.freezer import calls, mending, ptrace
 from tidepool.drivers.sandbox.freezer.mending import GONE, NUMBER, RESULT, Mender
 from tidepool.drivers.sandbox.freezer.timeouts import Timeout, timeout_of
-from tidepool.drivers.snapshot import fifo_search, fifo_waits, image_files, spared_waits
+from tidepool.drivers.snapshot import fifo_knocks, fifo_search, fifo_waits, image_files, spared_waits
+from tidepool.drivers.snapshot.layout import CALLS, OPENS
 
-_FILE, _LAYOUT = "calls", struct.Struct("qQqq27q")
-_FIFOS = "moved-fifos"  # the new path for each thread that waits to open one
+_LAYOUT = struct.Struct("qQqq27q")
+_FIFOS = "moved-fifos"  # the new path for each thread that waits to open one. The engine looks for it.
 _PAUSE, _NARROW_PAUSE, _ALL_SIGNALS = 34, 29, (1 << 64) - 1
 _BLOCKED_IF_PARKED = 1 << 31  # signal 32, which the C library lets no program block
 _RESTART_FROM_BLOCK = mending.RESTART_FROM_BLOCK  # what the kernel keeps for that does not outlast a dump
@@ -34,7 +35,7 @@ _INTERRUPTED = (-errno.EINTR, _RESTART_FROM_BLOCK, mending.RESTART_IF_ASKED, men
 _SEEN = 1 << 32
 _MASK_ARGUMENTS = {130: 0, 271: 3, 281: 4, 441: 4}  # of sigsuspend, ppoll and the two epoll_pwaits
 _PSELECT = 270
-_IN_VIEW = (*fifo_waits.OPENS, 65, 220, 243)  # and semop, semtimedop and mq_timedreceive
+_IN_VIEW = (*OPENS, 65, 220, 243)  # and semop, semtimedop and mq_timedreceive
 _RETURN_SECONDS, _RETURN_CPU_NANOSECONDS = 2.0, 5_000_000  # for a thread to be back in such a call
 _MOST_LOOKS = 16
 _HEAD_START = 0.05  # seconds, at most
@@ -63,15 +64,14 @@ class _Wait:
 class Calls:
     """Of one sandbox. A tracer is one thread, so this has its own. All but `close` block."""
 
-    def __init__(self, init: int, image: Path, on_cut: Callable[[], object], wall_lead: int) -> None:
+    def __init__(self, init: int, image: Path, on_cut: Callable[[], object]) -> None:
         """`on_cut` must end the job, and so must a caller who gets an exception."""
-        self._wall_lead = wall_lead  # as the sandbox began
-        self._init, self._file, self._on_cut = init, image / _FILE, on_cut
+        self._init, self._file, self._on_cut = init, image / CALLS, on_cut
         self._mender = Mender(on_cut)
         self._parked: dict[int, _Parked] = {}  # by us, for the dump that is under way
         self._waits: dict[int, _Wait] = {}
-        self._at_fifos: set[int] = set()  # threads, just before that dump
-        self._moved: dict[int, fifo_waits.Moved] = {}  # of those
+        self._at_fifos: dict[int, fifo_knocks.Found] = {}  # by thread, in that dump
+        self._is_all_parked = False  # by that dump, if any thread waits at a FIFO
         self._is_dumping = False
         self._held_at = 0.0
         self._may_trace = False  # one that is killed while it is held stays ours until we have waited for it
@@ -79,23 +79,17 @@ class Calls:
         self._queueing, self._is_closed = threading.Lock(), False
         threading.Thread(target=self._serve, name="job-calls", daemon=True).start()
 
-    def would_lose_a_fifo(self) -> bool:
-        """If so, there must be no dump."""
-        self._at_fifos = self._fifo_waiters()
-        trusts_times = wall_lead() > self._wall_lead - fifo_search.MARGIN // 2
+    def find_fifos(self) -> str:
+        """While the engine holds all threads but those that wait at FIFOs. If it cannot, it says why."""
+        knocks = fifo_knocks.Knocks(self._init, lambda thread, registers: self._park(thread, registers, None))
         try:
-            self._moved = fifo_waits.moved(self._at_fifos - set(self._mender.transfers), trusts_times)
-        except fifo_search.Unknown:
-            return True
-        known = {thread: each.fifo for thread, each in self._moved.items()}
-        for thread, transfer in list(self._mender.transfers.items()):
-            if isinstance(transfer, fifo_waits.Reopening):
-                known[thread] = transfer.fifo
-        return bool(self._at_fifos) and fifo_waits.are_astray(self._fifo_waiters, known, self._file.parent)
-
-    def _fifo_waiters(self) -> set[int]:
-        threads = (each for pid in process_tree.tree(self._init)[1:] for each in process_tree.threads(pid))
-        return set(filter(fifo_waits.is_waiting, threads))
+            with ThreadPoolExecutor(1, "job-fifos") as tracer:
+                tracer.submit(knocks.search).result()
+        except fifo_knocks.Unknown as reason:
+            return str(reason)
+        finally:
+            self._at_fifos |= knocks.found
+        return ""
 
     def before_dump(self) -> None:
         self._run(self._park_transfers)
@@ -197,27 +191,16 @@ class Calls:
 
     def _park_transfers(self) -> None:
         self._is_dumping, self._held_at = True, time.monotonic()
-        found, self._moved = self._moved, {}
-        for thread, status in self._stop([each for each in found if fifo_waits.is_waiting(each)]).items():
-            registers, is_same = (
-                ptrace.registers(thread),
-                fifo_waits.sleeps(thread) == found[thread].sleeps + 1,
-            )
-            if registers and is_same and registers[RESULT] == mending.RESTART_IF_ASKED:
-                self._moved[thread] = found[thread]
-                self._park(thread, registers, None)
-            else:
-                if registers:
-                    self._check_fifo(thread, registers)
-                self._mender.let_go_of(thread, status)
         for thread, status in self._stop(list(self._mender.transfers)).items():
             if transfer := self._mender.at_stop(thread, status):
                 if isinstance(transfer, fifo_waits.Reopening) and transfer.registers[RESULT] in _INTERRUPTED:
-                    self._moved[thread] = fifo_waits.Moved(transfer.fifo)
+                    self._at_fifos[thread] = fifo_knocks.Found(transfer.fifo, b"", True)
                 self._park(thread, transfer.registers, transfer.cut.control_room)
                 if isinstance(transfer, spared_waits.Prolonged):
                     self._parked[thread].time_left = max(transfer.until - time.monotonic(), 0.0)
                     self._parked[thread].prolonged_until = transfer.until
+        if self._at_fifos:
+            image_files.write(self._file.with_name(_FIFOS), msgspec.msgpack.encode({}))
 
     def _park(self, thread: int, registers: list[int], control_room: int | None) -> None:
         self._parked[thread] = _Parked(ptrace.signal_mask(thread), control_room, registers)
@@ -227,7 +210,7 @@ class Calls:
         ptrace.ask(ptrace.DETACH, thread)
 
     def _records(self) -> list[bytes]:
-        records, paths = [], {}
+        records, paths, self._is_all_parked = [], {}, True
         threads = {inner: thread for process in self._threads() for inner, thread in process.items()}
         # The engine does not list one of ours that has had no CPU to reach its pause.
         ours = {inner: (self._parked[each], -1) for inner, each in threads.items() if each in self._parked}
@@ -256,7 +239,12 @@ class Calls:
         return spared_waits.spared(wait.deadline - since, time.monotonic() - since)
 
     def _new_path(self, thread: int) -> bytes | None:
-        return fifo_search.path_of(thread, self._moved[thread].fifo) if thread in self._moved else None
+        """None if the thread's own will do. After a failed dump the job runs, and may change any name."""
+        if not (found := self._at_fifos.get(thread)):
+            return None
+        if found.has_moved:
+            return found.path or fifo_search.path_of(thread, found.fifo)
+        return None if self._is_all_parked or not fifo_waits.can_reopen(found.path) else found.path
 
     def _saved_paths(self) -> dict[int, bytes]:
         try:
@@ -278,8 +266,6 @@ class Calls:
                     parked[thread] = record
                     self._note_wait(thread, record.registers, left)
                     record.fifo_path = paths.get(inner, self._new_path(thread))
-                    if record.fifo_path is None:
-                        self._check_fifo(thread, record.registers)
             processes.append(parked)
         # Any thread may look for such a waiter, so none runs until those are back in their calls.
         processes.sort(key=lambda parked: not any(map(_waits_in_view, parked.values())))
@@ -298,7 +284,7 @@ class Calls:
             for thread, wait in self._waits.items()
             if wait.deadline > now or not wait.ends_itself or thread in self._mender.transfers
         }
-        self._parked, self._at_fifos, self._is_dumping = {}, set(), False
+        self._parked, self._at_fifos, self._is_dumping, self._is_all_parked = {}, {}, False, False
 
     def _may_time_out(self, parked: dict[int, _Parked]) -> bool:
         return any(
@@ -329,20 +315,16 @@ class Calls:
                 self._waits[thread] = _Wait(now + timeout.seconds + left / 1e9, done, False)
                 registers[NUMBER] |= _SEEN
 
-    def _check_fifo(self, thread: int, registers: list[int]) -> None:
-        number = mending.number_of(registers)
-        if thread in self._at_fifos and number in fifo_waits.OPENS and registers[RESULT] in _INTERRUPTED:
-            call = mending.ended_call(thread, registers)
-            if fifo_waits.leads_elsewhere(thread, number, call.arguments):
-                raise FileNotFoundError("a FIFO that one was opening was moved as the snapshot began")
-
     def _let_go_of(self, thread: int, status: int, parked: _Parked, earlier: _Wait | None) -> None:
         if self._is_dumping and not ptrace.signal_mask(thread) & _BLOCKED_IF_PARKED:
             self._mender.let_go_of(thread, status)  # another thread's exec has taken its id
             return
         registers = parked.registers
-        if parked.fifo_path is not None and mending.number_of(registers) in fifo_waits.OPENS:
+        is_opening = mending.number_of(registers) in OPENS and registers[RESULT] in _INTERRUPTED
+        if parked.fifo_path is not None and is_opening:
             self._mender.transfers[thread] = again = fifo_waits.Reopening(thread, registers, parked.fifo_path)
+            if again.fifo and thread in self._at_fifos and again.fifo != self._at_fifos[thread].fifo:
+                raise fifo_knocks.Disturbed
             again.go_on()
             ptrace.set_signal_mask(thread, parked.mask)
             self._mender.let_go_of(thread, status)
@@ -416,11 +398,6 @@ class Calls:
             if not missing:
                 break
         return list(found.values())
-
-
-def wall_lead() -> int:
-    """It falls if the wall clock is set back."""
-    return max(time.time_ns() - time.monotonic_ns() for _ in range(3))
 
 
 def _was_seen(registers: list[int]) -> bool:

@@ -1,122 +1,89 @@
-"""Which FIFO a thread is opening, once its path leads elsewhere. Linux does not say, so times must tell."""
+"""Finds a job's FIFOs, by a path or among all its files."""
 
 import ctypes
+import errno
 import os
+import re
 import stat
 import struct
-import time
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterator
+from contextlib import contextmanager
 from typing import NamedTuple
 
-from tidepool import process_tree
 from tidepool.drivers.sandbox.init import work
-from tidepool.drivers.snapshot import fifo_use
 from tidepool.model.job_paths import SCRATCH, WORK
 
-MARGIN = 20_000_000  # nanoseconds, by which a file's times may lag
-_MOST_LOST = 20  # the scheduler's clock may miss one part in this
-_EMPTY_PATH, _NO_FOLLOW, _ALL_TIMES, _PROCESSOR = 0x1000, 0x100, 0xFFF, 36
+_EMPTY_PATH, _INODE_AND_BIRTH = 0x1000, 0x900
+_OPENAT2, _RESOLVE_IN_ROOT = 437, 0x10
+_STREAMS = {b"/dev/stdin": b"/dev/fd/0", b"/dev/stdout": b"/dev/fd/1", b"/dev/stderr": b"/dev/fd/2"}
 _libc = ctypes.CDLL(None, use_errno=True)
 
 
-class Unknown(OSError):
-    """It could be more than one."""
-
-
-class File(NamedTuple):
+class Fifo(NamedTuple):
+    device: int
     inode: int
-    born: int
-    changed: int
-    modified: int
-    mode: int
+    born: bytes  # since a new file may get a deleted one's inode
 
     @staticmethod
-    def at(descriptor: int, name: bytes = b"") -> "File":
+    def of(descriptor: int) -> "Fifo":
         status = ctypes.create_string_buffer(256)
-        if _libc.statx(descriptor, name, _EMPTY_PATH | _NO_FOLLOW, _ALL_TIMES, status):
+        if _libc.statx(descriptor, b"", _EMPTY_PATH, _INODE_AND_BIRTH, status):
             raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
-        mode, inode = struct.unpack_from("H2xI", status, 28)
-        born, changed, modified = (
-            at * 10**9 + rest for at, rest in struct.iter_unpack("qI4x", status.raw[80:128])
-        )
-        return File(inode, born, changed, modified, mode)
-
-    def is_same(self, other: "File | None") -> bool:
-        return other is not None and (self.inode, self.born) == (other.inode, other.born)
+        device = os.makedev(*struct.unpack_from("2I", status, 136))
+        return Fifo(device, struct.unpack_from("Q", status, 32)[0], status.raw[80:92])
 
 
-def awaited(thread: int, name: bytes, at_path: File | None) -> File | None:
-    """None if it has been deleted. `at_path` is the FIFO that has the name now."""
-    slept = _time_asleep(thread)
-    latest = time.time_ns() - slept  # at which the wait began
-    if at_path and (not slept or at_path.changed <= latest + MARGIN):
-        return at_path
-    is_new = not at_path or at_path.born > latest + MARGIN
-    if at_path and not is_new and at_path.changed == at_path.modified:
-        return at_path
-
-    def was_moved(file: File) -> bool:
-        is_recent = file.changed > max(latest - slept // _MOST_LOST - MARGIN, file.modified + MARGIN)
-        return is_recent or file.changed > max(latest, file.modified)
-
-    others = [
-        each for each in _all(thread) if each[1].born <= latest + MARGIN and not each[1].is_same(at_path)
-    ]
-    moved = {
-        fifo
-        for path, fifo, folders in others
-        if was_moved(fifo) or (os.path.basename(path) == name and any(map(was_moved, folders)))
-    }
-    if not (is_new or moved):
-        return _confirmed(thread, at_path)
-    if not (slept and is_new) or (others and len(moved) != 1):
-        raise Unknown
-    return _confirmed(thread, moved.pop()) if moved else None
-
-
-def _confirmed(thread: int, fifo: File | None) -> File | None:
-    """The times are the same if the awaited one was deleted, and another moved."""
+@contextmanager
+def handle(thread: int, path: bytes) -> Iterator[int | None]:
+    """An `O_PATH` descriptor of the FIFO that the thread would find by that absolute path, if any."""
     try:
-        if fifo_use.seems_awaited(b"/proc/%d/root" % thread, path_of(thread, fifo)):
-            return fifo
-    except OSError as error:
-        raise Unknown from error
-    raise Unknown
+        found = _look_up(thread, _STREAMS.get(path, path))
+    except (FileNotFoundError, NotADirectoryError):
+        yield None
+        return
+    try:
+        yield found if stat.S_ISFIFO(os.fstat(found).st_mode) else None
+    finally:
+        os.close(found)
 
 
-def rule_out_others(thread: int, fifo: File) -> None:
-    """No time shows that this one took the name just as the wait began, or came with its folder."""
-    if is_another_awaited(thread, [fifo]):
-        raise Unknown
+def at(thread: int, path: bytes) -> Fifo | None:
+    with handle(thread, path) as found:
+        return None if found is None else Fifo.of(found)
 
 
-def is_another_awaited(thread: int, claimed: Iterable[File]) -> bool:
-    """Whether a FIFO of that thread's job seems awaited, and is none of those."""
-    known = {(each.inode, each.born) for each in claimed}
-    others = (path for path, each, _ in _all(thread) if (each.inode, each.born) not in known)
-    return any(fifo_use.seems_awaited(b"/proc/%d/root" % thread, path) for path in others)
-
-
-def path_of(thread: int, fifo: File | None) -> bytes:
+def path_of(thread: int, fifo: Fifo | None) -> bytes:
     """In the sandbox. Empty if it has none."""
-    return next((path for path, each, _ in _all(thread) if each.is_same(fifo)), b"") if fifo else b""
+    return next((path for path in all_paths(thread) if at(thread, path) == fifo), b"") if fifo else b""
 
 
-def _all(thread: int) -> Iterator[tuple[bytes, File, tuple[File, ...]]]:
-    """The job's FIFOs, each with its path and the folders above it."""
+def all_paths(thread: int) -> Iterator[bytes]:
+    """Of the FIFOs in the folders that the thread's job can write."""
     root = b"/proc/%d/root" % thread
-    pending: list[tuple[bytes, tuple[File, ...]]] = [(top, ()) for top in _tops(root)]
+    pending = _tops(root)
     while pending:
-        folder, above = pending.pop()
-        try:
-            for name in os.listdir(root + folder):
-                file = File.at(-1, root + (path := os.path.join(folder, name)))
-                if stat.S_ISFIFO(file.mode):
-                    yield path, file, above
-                elif stat.S_ISDIR(file.mode):
-                    pending.append((path, (*above, file)))
-        except OSError as error:
-            raise Unknown("a FIFO that one was opening could not be found") from error
+        with os.scandir(root + pending.pop()) as entries:
+            for entry in entries:
+                if entry.is_dir(follow_symlinks=False):
+                    pending.append(entry.path[len(root) :])
+                elif not entry.is_file(follow_symlinks=False) and stat.S_ISFIFO(os.lstat(entry).st_mode):
+                    yield entry.path[len(root) :]
+
+
+def _look_up(thread: int, path: bytes) -> int:
+    if own := re.fullmatch(rb"/(?:dev|proc/self|proc/thread-self)/fd/(\d+)", path):
+        return os.open(b"/proc/%d/fd/%s" % (thread, own[1]), os.O_PATH)
+    if re.fullmatch(rb"/proc/\d+/fd/\d+", path):
+        return os.open(b"/proc/%d/root%s" % (thread, path), os.O_PATH)
+    root = os.open(f"/proc/{thread}/root", os.O_PATH)
+    how = (ctypes.c_uint64 * 3)(os.O_PATH | os.O_CLOEXEC, 0, _RESOLVE_IN_ROOT)
+    try:
+        while (found := _libc.syscall(_OPENAT2, root, path, how, ctypes.c_size_t(ctypes.sizeof(how)))) < 0:
+            if ctypes.get_errno() != errno.EAGAIN:  # as when anything on the host is renamed during a ".."
+                raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()), os.fsdecode(path))
+        return int(found)
+    finally:
+        os.close(root)
 
 
 def _tops(root: bytes) -> list[bytes]:
@@ -125,27 +92,3 @@ def _tops(root: bytes) -> list[bytes]:
     own = os.fsdecode(os.readlink(link)) if os.path.islink(link) else WORK
     is_nested = own.startswith(tuple(f"{top}/" for top in SCRATCH))
     return [os.fsencode(top) for top in (SCRATCH if is_nested else (own, *SCRATCH))]
-
-
-def _time_asleep(thread: int) -> int:
-    """At least, or 0. The engine's `time_asleep` comes too late, as the dump has then begun."""
-    fields, ours = (
-        process_tree.read(f"/proc/{thread}/stat").rpartition(")")[2].split(),
-        os.sched_getaffinity(0),
-    )
-    try:
-        os.sched_setaffinity(0, [int(fields[_PROCESSOR])])
-        return max(0, _last_run("thread-self") - _last_run(str(thread)))
-    except (OSError, IndexError, ValueError):
-        return 0
-    finally:
-        os.sched_setaffinity(0, ours)
-
-
-def _last_run(thread: str) -> int:
-    return int(
-        process_tree.read(f"/proc/{thread}/sched")
-        .partition("-\nse.exec_start")[2]
-        .split()[1]
-        .replace(".", "")
-    )

@@ -5,6 +5,8 @@ from tidepool.model.job_paths import SCRATCH_FOLDERS, SNAPSHOT_IMAGE, WORK
 FOLDERS = {"work": WORK, **SCRATCH_FOLDERS}  # of the state, as seen inside
 IMAGE = SNAPSHOT_IMAGE  # has CRIU's files and our records. It is empty while there are no processes.
 RECORDS, HOST_NAME = "records.json", "host-name"  # in that
+CALLS = "calls"  # in the image: the threads that the engine has parked
+OPENS = {2: 0, 85: 0, 257: 1, 437: 1}  # the calls that open a file, each with its path's place
 REHEARSAL = "rehearsal"  # in the image of a rehearsal alone, for engine/edits/rehearsals.h
 REAPER, REAPER_PID = "/run/tidepool-files/reaper", 299  # lower pids are ours, and higher ones the job's
 IDENTITIES = "identities"  # in the image. Each snapshot changes the last one's in place.

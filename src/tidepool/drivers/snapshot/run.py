@@ -16,7 +16,8 @@ from tidepool.model.spec import CHECKPOINT_EXIT_CODE
 
 REHEARSED = Outcome(Cause.LOST, detail="it was only rehearsed")
 _LEFT_OFF = Outcome(Cause.EXITED, CHECKPOINT_EXIT_CODE)
-_ANSWERS = ("held", "still", "released", "declined", "failed")
+_WHILE_HELD = ("waiters", "held", "still")
+_ANSWERS = (*_WHILE_HELD, "released", "declined", "failed")
 
 
 class SnapshotRun(Run):
@@ -51,7 +52,7 @@ class SnapshotRun(Run):
         if kind == "held" and self._is_past_saving():
             await self._ask("resume")
             kind = text = ""
-        self._is_held = kind in ("held", "still")
+        self._is_held = kind in _WHILE_HELD
         return kind, text
 
     def tell_of_unparking(self) -> None:
@@ -98,7 +99,7 @@ class SnapshotRun(Run):
             self._reports.send(request.encode())
         self._signal_init(REQUEST)
         kind, text = await self._answer
-        self._is_dumping &= kind in ("held", "still")
+        self._is_dumping &= kind in _WHILE_HELD
         return kind, text
 
     def disturbance(self) -> Outcome | None:
@@ -148,6 +149,8 @@ class SnapshotRun(Run):
             return REHEARSED
         if kind == "cannot_restore":
             return self.disturbance() or Outcome(Cause.CANNOT_RESTORE, detail=detail)
+        if kind == "disturbed":
+            return Outcome(Cause.LOST, detail=detail)
         if kind == "engine_crashed":
             return Outcome(Cause.LOST, detail=f"the engine ended with {detail} in the middle of a snapshot")
         return super()._outcome(report, complaint)

@@ -17,7 +17,7 @@ from tidepool.drivers.sandbox.guards.watch import Watch
 from tidepool.drivers.sandbox.life import Life
 from tidepool.drivers.sandbox.software_links import lay_links
 from tidepool.drivers.snapshot import layout, orphaned_locks, plan
-from tidepool.drivers.snapshot.calls import Calls, wall_lead
+from tidepool.drivers.snapshot.calls import Calls
 from tidepool.drivers.snapshot.host_files import LOCALES, HostFiles, criu_under
 from tidepool.drivers.snapshot.memory import JobMemory
 from tidepool.drivers.snapshot.old_logs import OldLogs
@@ -31,10 +31,7 @@ from tidepool.model.platforms import Platform
 ANSWER_SECONDS = 300.0  # part of a dump runs in the job, at its idle priority
 HUNG_SECONDS = 270.0  # see engine/edits/hooks.h
 _WAS_ENDING = "Zombies with threads"  # process 1 declines those itself, unless they have since ended
-_MOVED_FIFO = (
-    "A process is waiting to open a FIFO that has since been moved or deleted, and would not find it again. "
-    "That passes once the other end is opened."
-)
+_AT_A_FIFO = "A process is waiting to open a FIFO, and %s. That passes once the other end is opened."
 _HUNG = Outcome(Cause.LOST, detail="a snapshot hung, and was given up")
 _PAUSED = Outcome(Cause.LOST, detail="the host paused its restore")  # after which the engine may hang
 _CUT = Outcome(Cause.LOST, detail="a snapshot cut short a system call that could not be finished")
@@ -48,7 +45,6 @@ class SnapshotSandbox(Life[SnapshotRun]):
         self._platform = launch.spec.platform_on(platform)
         self._host_name = ""
         self._due = False
-        self._wall_lead = wall_lead()
         self._frozen: Frozen | None = None
         self._is_held = False
         self._calls: Calls | None = None
@@ -129,14 +125,16 @@ class SnapshotSandbox(Life[SnapshotRun]):
         return Frozen(output.stdout, output.stderr, self._platform, virtual_files, reads, essentials)
 
     async def _hold(self) -> tuple[str, str]:
-        if await self._with_calls(Calls.would_lose_a_fifo):
-            return "declined", _MOVED_FIFO
         try:
             await asyncio.to_thread(self._begin_image)
         except OSError as error:
             return "failed", str(error)
         await self._with_calls(Calls.before_dump)
         kind, text = await self._ask("dump")
+        if kind == "waiters":
+            reason = await self._with_calls(Calls.find_fifos)
+            kind, text = await self._ask("go" if reason == "" else "stop")
+            text = _AT_A_FIFO % reason if reason else text
         self._is_held = kind == "held"
         if not self._is_held:
             await self._with_calls(Calls.unpark)
@@ -155,12 +153,10 @@ class SnapshotSandbox(Life[SnapshotRun]):
     def _copy_essentials(self) -> dict[str, Pieces]:
         return plan.copy_image(self._launch.directory) | self._memory.essentials()
 
-    async def _with_calls(
-        self, step: Callable[[Calls], bool | None], cause: Cause = Cause.LOST
-    ) -> bool | None:
+    async def _with_calls(self, step: Callable[[Calls], str | None], cause: Cause = Cause.LOST) -> str | None:
         if init := self._init():
             on_cut = partial(asyncio.get_running_loop().call_soon_threadsafe, self._end, _CUT)
-            self._calls = self._calls or Calls(init, self._image, on_cut, self._wall_lead)
+            self._calls = self._calls or Calls(init, self._image, on_cut)
             try:
                 async with asyncio.timeout(ANSWER_SECONDS):
                     return await asyncio.shield(asyncio.to_thread(step, self._calls))

@@ -8,6 +8,7 @@
 #include <sys/syscall.h>
 #include <sys/user.h>
 #include <sys/utsname.h>
+#include "action-scripts.h"
 #include "servicefd.h"
 #include "tidepool/identity.h"
 #include "tidepool/vdso.h"
@@ -47,6 +48,7 @@ static struct interrupted {
 	unsigned long pause_at; /* a syscall instruction */
 	long slept, sleeps; /* just before it was interrupted: for how long, and how often it had */
 	bool was_stopped;
+	bool is_gathered; /* CRIU has come to its process, all of whose threads are held */
 	bool is_early; /* interrupted before CRIU came to it, and not yet seen stopped */
 	bool is_unlisted; /* by CRIU, which must not find a thread gone once it has listed it */
 } *interrupted;
@@ -223,6 +225,8 @@ static int note_call(int thread)
 	return -1;
 }
 
+#include "tidepool/fifo_waits.h"
+
 /* An exec that ends other threads can make the kernel forget that its own was interrupted. */
 static bool interrupt_after_exec(int thread)
 {
@@ -248,6 +252,8 @@ static bool interrupt_threads(int first, bool tries_again)
 			any_runs |= !news.si_pid || (news.si_status >> 8 == PTRACE_EVENT_EXEC && interrupt_after_exec(thread));
 			continue;
 		}
+		if (is_spared(thread))
+			continue;
 		if (note_call(thread))
 			break;
 		interrupted_thread(thread)->is_unlisted = thread != first;
@@ -267,17 +273,59 @@ static bool interrupt_threads(int first, bool tries_again)
  * All of a process's threads stop before any is parked, since one that is in exec would take the first's place.
  * This polls, as nothing wakes a wait for an id that an exec has given up. One look can miss a new thread.
  */
+static void gather(int process, bool (*interrupt)(int, bool))
+{
+	for (int still = 0, nap = 10, looks = 0; still < 2 && !alarm_timeouted(); looks++)
+		if (!(still = interrupt(process, looks < MOST_SEIZURES) ? 0 : still + 1))
+			usleep(nap = min(2 * nap, 2000));
+}
+
+/* A child of vfork runs on until its exec, as its parent cannot stop before. */
+static bool interrupt_everyone(int first, bool tries_again)
+{
+	DIR *all = opendir("/proc");
+	bool any_runs = !all;
+	struct dirent *each;
+	char text[2048];
+
+	while (all && (each = readdir(all))) {
+		int process = atoi(each->d_name);
+		struct interrupted *it = interrupted_thread(process);
+
+		if (process < root_item->pid->real || process == getpid() || (it && it->is_gathered) ||
+		    *stat_field(process, text, 3) == 'Z')
+			continue;
+		if (process != first && !(it && it->is_early) &&
+		    (!syscall(SYS_kcmp, process, atoi(stat_field(process, text, 4)), SAME_MEMORY, 0, 0) || has_helper(process)))
+			any_runs |= tries_again;
+		else
+			any_runs |= interrupt_threads(process, tries_again);
+	}
+	if (all)
+		closedir(all);
+	return any_runs;
+}
+
 static int before_interrupt(int thread)
 {
-	struct interrupted *it;
+	struct interrupted *it = interrupted_thread(thread);
 
-	if (!syscall(SYS_tgkill, thread, thread, 0) && any_thread_has_helper(thread))
+	if (!syscall(SYS_tgkill, thread, thread, 0) && waiters != REFUSED) {
+		if (any_thread_has_helper(thread))
+			return -1;
+		if (!(it && it->is_gathered))
+			gather(thread, interrupt_threads);
+		if (waiters == SPARED) {
+			gather(thread, interrupt_everyone);
+			if (ask_about_waiters())
+				gather(thread, interrupt_threads);
+		}
+		if ((it = interrupted_thread(thread)))
+			it->is_gathered = true;
+	}
+	if (waiters == REFUSED)
 		return -1;
-	if (!interrupted_thread(thread) && !syscall(SYS_tgkill, thread, thread, 0))
-		for (int still = 0, nap = 10, looks = 0; still < 2 && !alarm_timeouted(); looks++)
-			if (!(still = interrupt_threads(thread, looks < MOST_SEIZURES) ? 0 : still + 1))
-				usleep(nap = min(2 * nap, 2000));
-	return (it = interrupted_thread(thread)) && it->is_early ? 1 : note_call(thread);
+	return it && it->is_early ? 1 : note_call(thread);
 }
 
 static void park(struct interrupted *it, struct user_regs_struct regs, unsigned long pause_at)
@@ -432,6 +480,8 @@ static int finish_parking(struct pstree_item *process)
 	struct user_regs_struct regs;
 	unsigned long pause_at = 0, mask;
 
+	if (waiters == REFUSED)
+		return -1;
 	/* A thread that was too new to be stopped first may have executed a program. */
 	if (interrupted_thread(process->pid->real)->record.thread &&
 	    (ptrace(PTRACE_GETSIGMASK, process->pid->real, sizeof(mask), &mask) || !(mask & BLOCKED_IF_PARKED))) {
@@ -442,6 +492,10 @@ static int finish_parking(struct pstree_item *process)
 		return -1;
 	for (int i = 0; i < process->nr_threads; i++)
 		pause_at = pause_at ?: interrupted_thread(process->threads[i].real)->pause_at;
+	if (!pause_at && has_waiters() && !(pause_at = any_syscall(process->pid->real))) {
+		pr_err("Process %d cannot be held until others are back at their FIFOs\n", process->pid->real);
+		return -1;
+	}
 	for (int i = 0; i < process->nr_threads; i++) {
 		struct interrupted *it = interrupted_thread(process->threads[i].real);
 

@@ -9,6 +9,7 @@ from tidepool.drivers.snapshot.init import privileges
 from tidepool.drivers.snapshot.init.criu import Criu, Failed
 from tidepool.drivers.snapshot.init.job import Job, read, write
 from tidepool.drivers.snapshot.init.part import Part
+from tidepool.drivers.snapshot.init.stirred_waiters import StirredWaiters
 from tidepool.drivers.snapshot.init.tasks import explain_refusal
 from tidepool.drivers.snapshot.layout import HOST_NAME, REAPER_PID, RECORDS
 
@@ -34,6 +35,7 @@ class Snapshots:
         """`hold` is called when the image is complete, and the job stays frozen until it returns."""
 
         def check(job: Job) -> None:
+            waiters.judge(job.image)
             for part in self._parts:
                 part.check(job)
 
@@ -50,15 +52,17 @@ class Snapshots:
             write(f"{job.image}/{HOST_NAME}", os.uname().nodename)
             hold(job)
 
+        waiters = StirredWaiters()
         try:
             for part in self._parts:
                 part.anticipate(self._criu.image)
             words = ["dump", "--tree", str(REAPER_PID), "--leave-running"]
-            self._criu.run(words, [], {"frozen": check, "post-dump": save})
+            self._criu.run(words, [], {"fifo-waiters": waiters.identify, "frozen": check, "post-dump": save})
         except Failed:
             explain_refusal()
             raise
         finally:
+            waiters.judge(self._criu.image)  # if the engine gave up earlier
             for part in self._parts:
                 part.release()
 
