@@ -34,7 +34,7 @@ A path that shares only `/` or `/tmp` with the project is still refused. A mount
 - **The host's own opens.** Only a capture opens a file that is all hole. The watch is read to its end once the job is frozen, and is deaf until it resumes. If the job was not held all that time, or the queue overflowed, the instance is lost and goes back to its last snapshot. No snapshot follows a use.
 - **Restores.** A placeholder is known by the nanoseconds of its time, which travel with it through renames. One that loses them, as by `utime`, counts as used.
 - **Overwriting is no use,** or a workflow would fail on every `Rplots.pdf` that a local run had left. But `>` and `>>` both give an open and then a change. So a placeholder is setuid: a truncation clears that bit and changes the size in one event, and a write takes two. A file that still has a hole afterwards was only resized, and counts as used.
-- **Many files.** A user has some 60,000 watches for 8 GB. Past 20,000 in a job, files are watched through their folders. That misses an open through a hard link in another folder, if the link is gone again by the job's end.
+- **Many files.** A user has some 60,000 watches for 8 GB. Past 5,000 in a job, files are watched through their folders. That hears no open through a hard link in another folder, so the host also compares those files' change times. It still misses one that the job then deletes, or whose mode it changes.
 - **Links and moves** open nothing. The plugin looks for them when the rule ends.
 
 This replaced the guesses from holes and access times about what had been appended, torn or read.
@@ -56,9 +56,23 @@ So wrong answers fell from 13 to 2, and three kinds of rule that worked now need
 
 Two jobs with 30,000 placeholders each were held and released on a real pool. One gave home's path and count. The other was restored on another host, opened a placeholder there, and failed by its name.
 
+## Every name, or a refusal
+
+The first version listed 5,000 names beyond the folders that a rule was seen to use, and never `.git`. Opening a name that is absent leaves no event, so `git describe || echo unknown` succeeded with `unknown`.
+
+| Option | Verdict |
+|---|---|
+| Fail any use of a folder that was not listed | inotify has no event for a lookup. Not built. |
+| A link in the folder's place, watched by its access time | `stat` follows it too, and `noatime` hides it. Not built. |
+| List everything, and refuse past 100,000 names | Chosen. The error names the largest folder, and `--tidepool-hide` is the user's word that rules declare what they use there. |
+
+A workflow of one empty rule took 9.4 s in an empty project, 15.3 s beside 20,000 files and 25.4 s beside 90,000, once each, on four cores that another check shared. Each job pays that, and `--tidepool-hide` avoids it. A rule that runs `git` and ignores the answer was right, and now needs `.git` as an input.
+
+The same tests, of 38 new workflows, found that `find .` failed: Snakemake's own look for `.snakemake` had left a folder that could not be listed. They also found [a wait of 20 s](bugs/9502-our-descriptor-taken-for-a-script.md).
+
 ## Left
 
-- Beyond 5,000 names in folders that nothing was seen to use, a folder is not listed. Opening a name that is not there leaves no event, so a tool can still go on without such a file, or one in `.git`.
+- A tool can still go on without [a file outside the project](bugs/9500-a-tool-ignores-a-file-outside-the-project.md), and [links are lost](bugs/9501-snakemake-inputs-lose-their-links.md).
 - A placeholder's mode has the setuid bit, and the fraction of its time is not home's.
 - A project directly in `/data`, `/tmp` or `/` can no longer reach `../other` there, and one under `/usr` or `/etc` cannot run at all. Both fail at once, and say why. A link from the project mends the first.
 - The watch ran only on Linux 7.3, on ext4 and tmpfs. The order of a truncation's events was reasoned for older kernels, and not run.
