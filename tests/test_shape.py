@@ -42,6 +42,7 @@ APART = {
     "site.services": ("site.links", "site.reconcile"),
     "site.placement": ("site.links", "site.reconcile"),
     "site.links": ("site.reconcile",),
+    "site.copies": ("site.reconcile",),
 }
 MOST_MODULES_IN_A_FOLDER = 45
 # A name with a dot allows only that part of its module.

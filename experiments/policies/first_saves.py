@@ -9,13 +9,14 @@ from math import log
 
 from tidepool.policy.links import path
 from tidepool.site.campus import CampusCore
-from tidepool.site.reconcile.copies import Copies
+from tidepool.site.copies.gap import Gap
+from tidepool.site.copies.keeper import Keeper
 
 
 class Gate:
     def __init__(self, campus, fill):
         self.state, self.fill = campus.state, fill
-        self.holders = campus._reconciler._holders
+        self.holders = campus._reconciler._keeper._holders
         self.waiting, self.admitted = {}, {}
 
     def holds(self, job):
@@ -76,7 +77,7 @@ class Gate:
 
 def gate(fill):
     """`fill`: of a link's budget, at their full rates, beyond which no more are let in."""
-    gates, settle, send, is_queued = {}, CampusCore._settle, Copies._send, Copies.is_queued
+    gates, settle, send, is_queued = {}, CampusCore._settle, Gap._bring, Keeper.is_queued
 
     def settle_and_admit(self):
         own = gates.setdefault(self.state, Gate(self, fill))
@@ -84,11 +85,11 @@ def gate(fill):
         own.admit()
         settle(self)
 
-    def send_unless_held(self, job, capture, sources, runner, target, *rest, **options):
-        is_held = target in job.save.holders and gates[self._state].holds(job)
-        return is_held or send(self, job, capture, sources, runner, target, *rest, **options)
+    def send_unless_held(self, job, copy, sources):
+        is_held = job.save.capture and copy.host in job.save.holders and gates[self._state].holds(job)
+        return is_held or send(self, job, copy, sources)
 
-    CampusCore._settle, Copies._send = settle_and_admit, send_unless_held
-    Copies.is_queued = lambda self, job: (
+    CampusCore._settle, Gap._bring = settle_and_admit, send_unless_held
+    Keeper.is_queued = lambda self, job: (
         bool(job.save.capture) if job in gates[self._state].waiting else is_queued(self, job)
     )

@@ -1,8 +1,6 @@
 """Designs that lost in journal/one-queue.md and journal/power-offs.md. They need an uncompiled checkout."""
 
-from tidepool.policy.bandwidth import Priority
-from tidepool.site.links.transfers import Shipping
-from tidepool.site.reconcile.spares import Spares
+from tidepool.site.copies.spares import Spares
 from tidepool.site.services import admission
 
 MOST_REFRESH_RATE = 600e3  # bytes a second
@@ -15,14 +13,11 @@ def fill_thin_campus():
 
 def current_spares():
     """A spare copy is brought up to date after each save, if that is cheap."""
-    step = Spares.step
+    choose = Spares.choose
 
-    def step_and_refresh(self, job, runner):
-        step(self, job, runner)
-        state, checkpoint, size = self._state, job.record.checkpoint, job.pace.delta_size
-        spare = self._placement.spare(job, runner, job.save.holders)
-        if spare and not spare.has_copy(job.id, checkpoint) and size < MOST_REFRESH_RATE * job.pace.interval:
-            shipping = Shipping(checkpoint, size, state.clock.now, Priority.SAVE)
-            self._transfers.ship(job, shipping, state.holders(job, checkpoint), spare)
+    def choose_or_refresh(self, job, runner):
+        choose(self, job, runner)
+        if runner and not job.save.spare and job.pace.delta_size < MOST_REFRESH_RATE * job.pace.interval:
+            job.save.set_spare(self._placement.spare(job, runner, job.save.holders))
 
-    Spares.step = step_and_refresh
+    Spares.choose = choose_or_refresh

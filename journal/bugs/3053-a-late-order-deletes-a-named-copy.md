@@ -6,7 +6,7 @@ State: fixed.
 
 **Cause.** A host is told to give up a surplus copy. If it was then needed as a holder, the controller believed its last report after 10 s ([2757](2757-seeds-that-still-fail.md)). A job that changed campus took no word of the order along.
 
-**Fix.** The order names the report by which it was decided. A host that may have one is named only after it has answered an `Ask.recall`, from when it ignores orders that rest on earlier reports. A controller that takes a job over assumes that every unnamed host may have one. See `site/reconcile/surplus.py`.
+**Fix.** The order names the report by which it was decided. A host that may have one is named only after it has answered an `Ask.recall`, from when it ignores orders that rest on earlier reports. A controller that takes a job over assumes that every unnamed host may have one. See `site/copies/surplus.py`.
 
 **Test.** `test_a_late_order_to_give_up_a_copy_costs_no_named_holder_its_copy`.
 

@@ -40,9 +40,9 @@ def a_move(random):
 @pytest.mark.parametrize(
     ("story", "safeguard", "promise"),
     [
-        (a_late_order, "surplus.Surplus.may_yet_shed", "rule 5"),
-        (a_limit, "saving._left_behind", ill_timed.PROMISE),
-        (a_move, "running.stops_soon", ill_timed.PROMISE),
+        (a_late_order, "copies.surplus.Surplus.may_yet_shed", "rule 5"),
+        (a_limit, "copies.rescue._left_behind", ill_timed.PROMISE),
+        (a_move, "reconcile.running.stops_soon", ill_timed.PROMISE),
     ],
 )
 def test_a_missing_safeguard_is_caught(monkeypatch, story, safeguard, promise):
@@ -51,7 +51,7 @@ def test_a_missing_safeguard_is_caught(monkeypatch, story, safeguard, promise):
             story(Random(seed))
 
     tell_it_often()
-    monkeypatch.setattr(f"tidepool.site.reconcile.{safeguard}", lambda *_: None)
+    monkeypatch.setattr(f"tidepool.site.{safeguard}", lambda *_: None)
     with pytest.raises(Broken) as caught:
         tell_it_often()
     assert caught.value.promise == promise, caught.value

@@ -54,7 +54,7 @@ def crowd_a_pool():
 @pytest.mark.parametrize(
     ("target", "duty"),
     [
-        ("tidepool.site.reconcile.saving.Saving.order_next", "saved"),
+        ("tidepool.site.copies.saving.Saving.order_next", "saved"),
         ("tidepool.site.reconcile.candidates.Candidates.begin", "started"),
     ],
 )

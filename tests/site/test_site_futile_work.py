@@ -77,7 +77,7 @@ def test_holders_are_kept_by_the_rule_that_chose_them_once_an_old_runner_has_los
     for host in north(pool).state.fleet.hosts.values():
         host.address = None  # behind NAT
     north(pool).state.runner_of(job).own_address = None  # as one of 0.4.0
-    holders, chosen = north(pool)._reconciler._holders, list(job.save.holders)
+    holders, chosen = north(pool)._reconciler._keeper._holders, list(job.save.holders)
     holders._next_holder = lambda *_: None
     holders.choose(job, None)
     assert job.save.holders == chosen

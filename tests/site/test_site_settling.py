@@ -9,7 +9,8 @@ from tests.chaos.scripted import Pool
 from tidepool.model.fleet import CampusPlan, LabPlan
 from tidepool.model.job import Proposal
 from tidepool.model.views import ReleaseRequest
-from tidepool.site.job import Capture, SavePhase
+from tidepool.site.copies.rescue import rescue
+from tidepool.site.copies.save import Capture
 from tidepool.site.reconcile.reconciler import Reconciler
 
 
@@ -47,10 +48,10 @@ def test_a_delta_whose_base_is_gone_is_not_rescued(is_in_grace):
     outlived, delta = (replace(saved, number=saved.number + step) for step in (1, 2))
     runner.holdings[name] = replace(runner.holdings[name], in_memory=(delta,))
     proposal = Proposal(delta, job.record.output, (), job.size, 1000, 0.1, 100.0, base=outlived)
-    job.save.begin(Capture(proposal, job.save.safe_at + 100), SavePhase.REPLICATING)
+    job.save.begin_save(Capture(proposal, job.save.safe_at + 100))
     if is_in_grace:
         state.detector.begin_grace()
-    assert campus._reconciler._running._saving.rescue(job, runner) is is_in_grace
+    assert rescue(campus.state, campus._reconciler._keeper, job, runner) is is_in_grace
     assert not campus._transfers.of(job)
 
 

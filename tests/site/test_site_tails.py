@@ -11,8 +11,8 @@ from drills.chaos.layout import MIB, grid
 from drills.chaos.program import Program
 from tests.chaos.scripted import LONG, Pool
 from tidepool.model.fleet import CampusPlan, LabPlan
-from tidepool.site.reconcile.copies import MOST_HOLDERS
-from tidepool.site.reconcile.holders import Holders
+from tidepool.site.copies.holders import Holders
+from tidepool.site.copies.naming import MOST_HOLDERS
 
 TINY = replace(LONG, size=256_000, delta_size=16_000)
 HEAVY = replace(LONG, size=32 * MIB, delta_size=32 * MIB)

@@ -7,7 +7,7 @@ import pytest
 from tidepool.host.core.instance import SLOW_SNAPSHOT
 from tidepool.model.spec import Bundle, JobSpec
 from tidepool.policy.tuning import Tuning
-from tidepool.site.job import Asked
+from tidepool.site.copies.save import Asked
 from tidepool.site.reconcile.requests import is_overdue
 
 

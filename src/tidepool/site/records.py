@@ -95,13 +95,13 @@ class Records:
                     state.order(host, Ask(job.id))
                 job.run.started_at = state.clock.now - age
                 saved_since = record.saved is not None and record.saved.checkpoint.epoch == instance.epoch
-                job.save.safe_at = state.clock.now if saved_since else job.run.started_at
+                job.save.runner_met(state.clock.now if saved_since else job.run.started_at)
             elif instance.epoch:
                 job.run.follow_clock(age, state.clock.now)
             if instance.epoch:
                 job.run.note_pauses(instance.paused_seconds)
                 for capture in filter(None, (job.save.capture, job.save.draft)):
-                    capture.at = min(capture.at, job.run.capture_of(capture.proposal).at)
+                    capture.took_place_by(job.run.capture_of(capture.proposal).at)
         elif instance:
             on_trial = record.trial is not None and instance.ticket == record.trial.ticket
             behind |= not instance.epoch if on_trial else bool(instance.epoch)

@@ -16,6 +16,11 @@ def is_closing(state: CampusState, lab: Lab) -> bool:
     return lab.closes - state.clock.now < state.tuning.closing_seconds
 
 
+def leave_at(job: Job, host: Host, state: CampusState) -> float:
+    """When the job should quit the host's lab. Each job has its own time, so that the link keeps up."""
+    return host.lab.closes - state.tuning.evacuate_seconds * (0.3 + 0.7 * job.turn)
+
+
 def labs_for(state: CampusState, platform: Platform | None, labs: list[Lab]) -> list[Lab]:
     """Those in which some host could resume a snapshot that is bound to that."""
     if platform is None:

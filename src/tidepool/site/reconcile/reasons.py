@@ -139,10 +139,6 @@ def lost_on(runner: Host) -> Why:
     return Reason.BEING_RESTORED, f"It was lost on {runner.name}. Looking for a copy and a host."
 
 
-def rescuing(runner: Host) -> Why:
-    return Reason.RESCUING, f"Its work since the last save is being rescued from {runner.lab.name}."
-
-
 def on_trial(lost: Host, host: Host) -> Why:
     return (
         Reason.ON_TRIAL,

@@ -2,25 +2,21 @@
 
 from tidepool.model.host_messages import Ask, TransferFailed
 from tidepool.model.job import FINAL_STATES, JobState
+from tidepool.site.copies.keeper import Keeper
+from tidepool.site.copies.saving import Saving
 from tidepool.site.fleet import Host
-from tidepool.site.job import Job, RunPhase, SavePhase
+from tidepool.site.job import Job, RunPhase
 from tidepool.site.links.exports import Exports
 from tidepool.site.links.inputs import Inputs
 from tidepool.site.links.prefetch import Prefetch
 from tidepool.site.links.results import Results
 from tidepool.site.links.transfers import Transfers
 from tidepool.site.placement.disk import lacks_disk_to_capture
-from tidepool.site.placement.holders import HolderPlacement
 from tidepool.site.placement.runners import RunnerPlacement
 from tidepool.site.reconcile.candidates import Candidates
-from tidepool.site.reconcile.copies import Copies
-from tidepool.site.reconcile.holders import Holders
 from tidepool.site.reconcile.queue import SlotQueue
-from tidepool.site.reconcile.replicas import Replicas
 from tidepool.site.reconcile.restoring import Restoring
 from tidepool.site.reconcile.running import Running
-from tidepool.site.reconcile.saving import Saving
-from tidepool.site.reconcile.spares import Spares
 from tidepool.site.services.pacing import Pacer
 from tidepool.site.state import CampusState
 
@@ -30,22 +26,17 @@ class Reconciler:
         self._state = state
         self._transfers = transfers
         self._pacer = pacer
-        placement, inputs = HolderPlacement(state), Inputs(state)
-        self._inputs = inputs
+        self._inputs = inputs = Inputs(state)
         self.queue = SlotQueue(state)
         self.exports = Exports(state)
         self.prefetch = Prefetch(state, inputs)
         self._results = Results(state)
-        self.replicas = Replicas(state, transfers)
-        self._spares = Spares(state, placement, transfers)
-        self._holders = Holders(state, placement, pacer, transfers)
-        self._copies = Copies(state, self._holders, transfers)
+        self._keeper = keeper = Keeper(state, transfers, pacer)
+        self.replicas = keeper.replicas
         self._candidates = Candidates(state, RunnerPlacement(state), transfers, inputs)
         self._restoring = Restoring(state, self._candidates, self.queue)
-        saving = Saving(state, pacer, self._copies)
-        self._running = Running(
-            state, saving, self._candidates, self._restoring, self.replicas, self._results
-        )
+        saving = Saving(state, pacer, keeper)
+        self._running = Running(state, saving, self._candidates, self._restoring, keeper, self._results)
 
     def reconcile(self, job: Job) -> float:
         """Take the next steps. Returns when to be called again, should nothing happen before."""
@@ -81,14 +72,7 @@ class Reconciler:
     def forget(self, job: Job) -> None:
         self._restoring.enter(job, RunPhase.IDLE)
         self.queue.reservations.clear_for_snapshot(job.id, None)
-        for part in (
-            self._results,
-            self.exports,
-            self.replicas,
-            self._holders,
-            self.prefetch,
-            self._transfers,
-        ):
+        for part in (self._results, self.exports, self._keeper, self.prefetch, self._transfers):
             part.forget(job)
 
     def _step(self, job: Job) -> None:
@@ -104,13 +88,9 @@ class Reconciler:
             self._pacer.route(job, None)
         else:
             self._restoring.step(job, None, is_dead=True)
-        # A draft may wait long for a busy link, and does nothing for the saved checkpoint.
-        is_drafting = job.save.phase is SavePhase.DRAFTING and not job.changing
-        if record.saved and (is_drafting or not job.save.capture):
-            self._copies.repair(job, record.saved.checkpoint, self._next_runner(job, runner))
-            if runner and job.run.phase is RunPhase.RUNNING and not job.save.capture:
-                self._spares.step(job, runner)
-                self.replicas.refresh(job)
+        # A capture that is to be saved has had its pass. A draft whose fate is on its way needs none.
+        if not (job.save.to_be_saved or (job.save.capture and job.changing)):
+            self._keeper.keep(job, self._next_runner(job, runner))
         self.prefetch.step(job, runner)
         self._ask_remote_hosts(job)
 

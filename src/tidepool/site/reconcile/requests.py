@@ -2,7 +2,8 @@
 
 from tidepool.model.host_messages import InstanceReport
 from tidepool.model.spec import VM
-from tidepool.site.job import Asked, Job
+from tidepool.site.copies.save import Asked
+from tidepool.site.job import Job
 from tidepool.site.state import CampusState
 
 LEAST_SECONDS = 2.0
@@ -15,9 +16,9 @@ SMALL_FILES_BYTES_A_SECOND, MOST_SEEKING_SECONDS = 100e3, 1800.0
 def follow_request(job: Job, now: float) -> Asked | None:
     request, save = job.record.pending_save, job.save
     if request is None:
-        save.asked = None
+        save.follow_request(None)
     elif save.asked is None or save.asked.version != request.version:
-        save.asked = Asked(request.version, now, now - job.unsaved_since)
+        save.follow_request(Asked(request.version, now, now - job.unsaved_since))
     return save.asked
 
 

@@ -6,8 +6,12 @@ from tidepool.model.job import Cause, Ending, JobState, Placement
 from tidepool.model.platforms import ANYWHERE, Platform
 from tidepool.model.reasons import Reason
 from tidepool.model.site_messages import End, Grow, Note, SaveAnswer
+from tidepool.site.copies.keeper import Keeper
+from tidepool.site.copies.rescue import rescue
+from tidepool.site.copies.save import Asked
+from tidepool.site.copies.saving import Saving
 from tidepool.site.fleet import Host
-from tidepool.site.job import Asked, Job, RunPhase
+from tidepool.site.job import Job, RunPhase
 from tidepool.site.links.results import Results
 from tidepool.site.reconcile import reasons, requests
 from tidepool.site.reconcile.candidates import Candidates
@@ -15,15 +19,14 @@ from tidepool.site.reconcile.moves import (
     Move,
     give_up_at,
     last_save_due,
+    most_output,
     move_from_cut_off,
     move_from_small_host,
     needs_newer_save,
     stops_soon,
     wanted_move,
 )
-from tidepool.site.reconcile.replicas import Replicas
 from tidepool.site.reconcile.restoring import Restoring
-from tidepool.site.reconcile.saving import Saving
 from tidepool.site.services.detector import Verdict
 from tidepool.site.state import CampusState
 
@@ -35,14 +38,14 @@ class Running:
         saving: Saving,
         candidates: Candidates,
         restoring: Restoring,
-        replicas: Replicas,
+        keeper: Keeper,
         results: Results,
     ) -> None:
         self._state = state
         self._saving = saving
         self._candidates = candidates
         self._restoring = restoring
-        self._replicas = replicas
+        self._keeper = keeper
         self._results = results
 
     def step(self, job: Job, placement: Placement, runner: Host) -> None:
@@ -65,7 +68,7 @@ class Running:
                 self._run(job, placement, runner, instance)
             return
         job.run.move_after = job.run.leaves_for = None
-        if not (ending and ending.outcome.is_success) and self._saving.rescue(job, runner):
+        if not (ending and ending.outcome.is_success) and rescue(self._state, self._keeper, job, runner):
             self._restoring.enter(job, RunPhase.RESCUING)
         elif instance and ending:
             self._end(job, placement, runner, instance, ending)
@@ -78,8 +81,7 @@ class Running:
         """Its latest draft is then the best that can be saved."""
         if not requests.is_overdue(job, asked, instance, self._state):
             return False
-        has_tried, asked.has_tried_draft = asked.has_tried_draft, True
-        return has_tried or not self._saving.save_draft(job, runner)
+        return not (asked.try_draft() and self._saving.save_draft(job, runner))
 
     def _run(self, job: Job, placement: Placement, runner: Host, instance: InstanceReport) -> None:
         state, saved = self._state, job.record.saved
@@ -111,21 +113,27 @@ class Running:
             self._candidates.abandon(job)
         elif move.is_forced:
             job.run.move_after = move.saved_after
-            if self._saving.rescue(job, runner) or self._restoring.move(job, runner, move):
+            if rescue(self._state, self._keeper, job, runner) or self._restoring.move(job, runner, move):
                 return
         elif job.save.capture:  # the next may always be waiting, so the move cannot begin between two
             job.run.move_after = move.saved_after
         is_ready_to_move = move and saved and not job.save.capture and job.save.safe_at >= move.saved_after
         if job.run.candidate or job.run.leaves_for or is_ready_to_move:
             pass  # a save would undo the move, and wait for the links that it booked
-        elif is_at_work and not (job.is_save_urgent or is_stopping) and self._replicas.puts_off_saves(job):
+        elif (
+            is_at_work
+            and not (job.is_save_urgent or is_stopping)
+            and self._keeper.replicas.puts_off_saves(job)
+        ):
             state.clock.again_in(state.tuning.retry_seconds)
         else:
             self._saving.take(job, runner, instance)
         if capture := job.save.capture:
             has_holders = self._saving.advance(job, capture, runner)
             if is_at_work and not job.changing and self._saving.wants_newer(job, capture):
-                self._saving.order_next(job, placement.epoch, runner, at_once=True)
+                self._saving.order_next(
+                    job, placement.epoch, runner, most_output(job, runner, state), at_once=True
+                )
             if not has_holders:
                 state.note(job, shown, *reasons.with_awaited(reasons.why_no_holders(job, state), instance))
                 return
@@ -172,7 +180,9 @@ class Running:
             run.stay_until = state.clock.now + max(job.pace.interval, state.tuning.stay_seconds)
             state.mark(job)
         self._restoring.enter(job, RunPhase.RUNNING if run.move_after is None else RunPhase.MOVING)
-        self._saving.order_next(job, placement.epoch, runner, at_once=job.is_save_urgent)
+        self._saving.order_next(
+            job, placement.epoch, runner, most_output(job, runner, state), at_once=job.is_save_urgent
+        )
 
     def _end(
         self, job: Job, placement: Placement, runner: Host, instance: InstanceReport, ending: Ending

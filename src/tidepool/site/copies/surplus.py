@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from tidepool.model.host_messages import Ask, News
 from tidepool.model.job import Checkpoint
+from tidepool.site.copies.plan import Wanted
 from tidepool.site.fleet import Host
 from tidepool.site.job import Job
 from tidepool.site.state import CampusState
@@ -21,14 +22,14 @@ class Surplus:
         self._state = state
         self._tokens = Tokens(state.random, state.clock.now, state.fleet.campus)
 
-    def shed(self, job: Job, checkpoint: Checkpoint, hosts: list[Host]) -> None:
+    def shed(self, job: Job, surplus: list[Wanted]) -> None:
         """A host of 0.5.0 keeps its copy, since an order to it could not be recalled."""
         state = self._state
-        hosts = [host for host in hosts if host.holdings[job.id].recall is not None]
-        if not (hosts and state.clock.reached(job.shed_at + state.tuning.recheck_seconds)):
+        surplus = [each for each in surplus if each.host.holdings[job.id].recall is not None]
+        if not (surplus and state.clock.reached(job.shed_at + state.tuning.recheck_seconds)):
             return
         job.shed_at, job.recall = state.clock.now, ""
-        for host in hosts:
+        for host, checkpoint in ((each.host, each.checkpoint) for each in surplus):
             holding = host.holdings[job.id]
             seen = holding.run, holding.sequence
             state.order(host, News(job.id, job.record, state.stamp, is_surplus=True, seen=seen))

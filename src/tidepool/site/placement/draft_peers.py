@@ -1,26 +1,12 @@
-"""Chooses hosts for the copies that no save waits for: replicas and drafts."""
+"""Chooses the peers that keep a job's drafts in memory."""
 
-from tidepool.site.fleet import Campus, Host, Lab
+from tidepool.site.fleet import Host, Lab
 from tidepool.site.job import Job
 from tidepool.site.placement.places import Place, place_of, takes_copy
-from tidepool.site.placement.scoring import draw, is_closing, writes_are_dear
+from tidepool.site.placement.scoring import draw, writes_are_dear
 from tidepool.site.state import CampusState
 
 MEMORY_MARGIN = 1.25  # since hosts report their memory only roughly
-
-
-def host_for_replica(state: CampusState, job: Job, campus: Campus) -> Host | None:
-    """A host on that campus, for a copy that no save waits for."""
-
-    def will_do(host: Host) -> bool:
-        is_able = not host.is_limited and job.could_run_on(host)
-        return is_able and host not in job.save.holders and takes_copy(state, job, host, None)
-
-    labs = [lab for lab in campus.labs if lab.in_touch and not is_closing(state, lab)]
-    for lab in sorted(labs, key=lambda lab: (not lab.free, state.random.random() / len(lab.hosts))):
-        if drawn := draw(state, lab.hosts, will_do):
-            return max(drawn, key=lambda host: (host in lab.free, host.unbooked.free.disk))
-    return None
 
 
 def has_memory_for_drafts(state: CampusState, job: Job, host: Host) -> bool:
@@ -35,7 +21,7 @@ def has_memory_for_drafts(state: CampusState, job: Job, host: Host) -> bool:
 
 
 def pause_drafts(state: CampusState, job: Job) -> None:
-    """Only briefly, if no saves will take their place."""
+    """The pause is brief if no saves will take the place of drafts."""
     tuning = state.tuning
     most = 2 * tuning.revisit_seconds if writes_are_dear(state) else tuning.longest_interval_seconds
     job.save.pause_drafts(state.clock.now, tuning.transfer_backoff_seconds, most)
@@ -66,7 +52,7 @@ def far_neighbours(state: CampusState, job: Job, runner: Host) -> list[Host]:
 
 
 def has_near_neighbours(state: CampusState, job: Job, runner: Host) -> bool:
-    """Not by way of a relay, which costs as many links as another lab does and is less safe."""
+    """One behind a relay does not count: that costs as many links as another lab does, and is less safe."""
     if runner.address is None and runner.lab in state.reach.walled:
         return False
     other = next((host for host in runner.lab.hosts if host is not runner and host.in_touch), None)

@@ -11,11 +11,13 @@ A job that waits for a slot gets one too, while the uplinks are clear, to take t
 from collections import Counter
 from math import inf
 
-from tidepool.policy.bandwidth import Priority
+from tidepool.site.copies.gap import Gap
+from tidepool.site.copies.plan import replica
 from tidepool.site.fleet import Campus, Host
 from tidepool.site.job import Job, RunPhase
-from tidepool.site.links.transfers import Shipping, Transfers
-from tidepool.site.placement.extra_copies import host_for_replica
+from tidepool.site.links.transfers import Transfers
+from tidepool.site.placement.places import takes_copy
+from tidepool.site.placement.scoring import draw, is_closing
 from tidepool.site.state import CampusState
 
 PLAN_SECONDS = 2.0
@@ -28,7 +30,8 @@ SLOTS_A_READY_RESTORE = 200  # of another campus, for each copy that waits there
 
 
 class Replicas:
-    def __init__(self, state: CampusState, transfers: Transfers) -> None:
+    def __init__(self, state: CampusState, transfers: Transfers, gap: Gap) -> None:
+        self._gap = gap
         self._state = state
         self._transfers = transfers
         self.current: dict[Job, None] = {}  # the jobs that keep theirs up to date
@@ -66,7 +69,7 @@ class Replicas:
         ready = Counter(host.lab.campus for host in places.values() if host)
         for job, host in places.items():
             if host:
-                self._send(job, host, job.pace.delta_size or job.size)
+                self._send(job, host)
                 continue
             for campus in state.fleet.other_campuses.values():
                 most = 2 + campus.slots // SLOTS_A_READY_RESTORE
@@ -74,16 +77,18 @@ class Replicas:
                 if (
                     is_wanted
                     and self._is_clear(campus)
-                    and (host := host_for_replica(self._state, job, campus))
+                    and (host := _host_for_replica(self._state, job, campus))
                 ):
-                    self._send(job, host, job.size)
+                    self._send(job, host)
                     ready[campus.name] += 1
                     break
 
-    def refresh(self, job: Job) -> None:
-        """For a running job with no save under way."""
-        if job in self.current and (replica := self._base_of(job)):
-            self._send(job, replica, min(job.size, job.pace.delta_size or job.size))
+    def to_refresh(self, job: Job) -> Host | None:
+        """The job's replica, if it is one of those that are kept up to date."""
+        host = self._base_of(job) if job in self.current else None
+        if host:
+            self._state.watch(job, host)
+        return None if host in self._transfers.of(job) else host
 
     def puts_off_saves(self, job: Job) -> bool:
         """A first copy that the next save outlived would have been sent in vain."""
@@ -142,31 +147,29 @@ class Replicas:
                 continue
             del self._unseeded[job]
             (campus,) = state.random.choices(able, [self._room[each] for each in able])
-            if host := host_for_replica(self._state, job, campus):
-                self._send(job, host, job.size, self._rate_to(campus))
+            if host := _host_for_replica(self._state, job, campus):
+                self._send(job, host, self._rate_to(campus))
                 self._seeding[job] = (host, seconds := job.size / self._seed_rate)
                 self._seed_at = max(self._seed_at, now - PLAN_SECONDS) + seconds
             return True
         return False
 
-    def _send(self, job: Job, host: Host, size: int, rate: float = inf) -> None:
-        """Ahead of saves. It takes little of a lab's link, and behind them it would come too late."""
-        state, saved = self._state, job.record.saved
-        assert saved is not None
-        job.save.replica = host
-        state.watch(job, host)
-        if not (host.has_copy(job.id, saved.checkpoint) or host in self._transfers.of(job)):
-            shipping = Shipping(saved.checkpoint, size, state.clock.now, Priority.FIRST_SAVE, most_rate=rate)
-            self._transfers.ship(job, shipping, state.holders(job, saved.checkpoint), host)
+    def _send(self, job: Job, host: Host, rate: float = inf) -> None:
+        """Not left to the job's next pass, since the links that it books decide the next job's turn."""
+        assert job.record.checkpoint is not None
+        job.save.set_replica(host)
+        self._state.watch(job, host)
+        if host not in self._transfers.of(job):
+            self._gap.close(job, [replica(job.record.checkpoint, host, rate)])
 
     def _base_of(self, job: Job) -> Host | None:
-        """Its replica, however stale. One may be left from an earlier controller, or from another campus."""
-        replica = job.save.replica
-        if replica and replica.has_base(job.id) and self._is_fit(job, replica):
-            return replica
+        """The job's replica, however stale. An earlier controller or another campus may have left one."""
+        last = job.save.replica
+        if last and last.has_base(job.id) and self._is_fit(job, last):
+            return last
         for host in self._state.present.get(job.id, ()):
             if not host.local and host.has_base(job.id) and self._is_fit(job, host):
-                job.save.replica = host
+                job.save.set_replica(host)
                 return host
         return None
 
@@ -196,6 +199,18 @@ class Replicas:
         return campus.uplink.inward.backlog_seconds < limit and (
             ours.backlog_seconds < limit or 0 < booked < ours.budget * state.tuning.spare_share
         )
+
+
+def _host_for_replica(state: CampusState, job: Job, campus: Campus) -> Host | None:
+    def will_do(host: Host) -> bool:
+        is_able = not host.is_limited and job.could_run_on(host)
+        return is_able and host not in job.save.holders and takes_copy(state, job, host, None)
+
+    labs = [lab for lab in campus.labs if lab.in_touch and not is_closing(state, lab)]
+    for lab in sorted(labs, key=lambda lab: (not lab.free, state.random.random() / len(lab.hosts))):
+        if drawn := draw(state, lab.hosts, will_do):
+            return max(drawn, key=lambda host: (host in lab.free, host.unbooked.free.disk))
+    return None
 
 
 def _must_save_at(job: Job, longest: float) -> float:

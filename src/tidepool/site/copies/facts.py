@@ -1,0 +1,51 @@
+"""What the copies that a job has now amount to."""
+
+from tidepool.site.copies.save import Capture
+from tidepool.site.fleet import Host
+from tidepool.site.job import Job
+from tidepool.site.state import CampusState
+
+
+def span_two_labs(hosts: list[Host]) -> bool:
+    return any(host.lab is not hosts[0].lab for host in hosts)
+
+
+def counted(job: Job, holders: list[Host], runner: Host | None) -> list[Host]:
+    """Neither the runner's copy nor its neighbour's is one of the two (rule 3)."""
+    own_lab = runner.lab if runner else None
+    lasting = (host for host in holders if host.keeps_copies)
+    return [h for h in lasting if h.lab is not own_lab or (h in job.save.holders and h is not runner)]
+
+
+def must_go(job: Job, holder: Host) -> bool:
+    return holder.drained or holder.is_in_the_way(job.id)
+
+
+def needs_repair(state: CampusState, job: Job, runner: Host | None) -> bool:
+    """Whether the saved checkpoint is in reach, and in too few labs."""
+    holders = state.holders(job, job.record.saved.checkpoint) if job.record.saved else []
+    return bool(holders) and not span_two_labs([host for host in holders if host is not runner])
+
+
+def lacks_base(state: CampusState, job: Job) -> bool:
+    """Whether no holder of the saved checkpoint is in reach, so that a delta would be of no use."""
+    saved = job.record.saved
+    return saved is not None and not state.holders(job, saved.checkpoint) and not state.detector.is_in_grace()
+
+
+def has_base(job: Job, capture: Capture, host: Host) -> bool:
+    """Whether the runner, which may hold only a delta, can serve that host."""
+    return capture.proposal.base is None or job.is_followed_by(host, capture.proposal.base)
+
+
+def can_be_sent(state: CampusState, job: Job, capture: Capture | None, runner: Host) -> bool:
+    """A runner that holds only a delta needs some host to have what that builds on."""
+    if capture is None or not (sources := state.sources(job, capture.proposal.checkpoint)):
+        return False
+    base, saved = capture.proposal.base, job.record.saved
+    if base is None or any(host is not runner for host in sources):
+        return True
+    if base == job.record.draft:
+        return any(host is not runner for host in state.sources(job, base))
+    # A base that is later than the saved checkpoint is a draft that has since been outlived.
+    return bool(saved and base.number <= saved.checkpoint.number and state.holders(job, saved.checkpoint))

@@ -1,0 +1,84 @@
+"""One pass over a job's copies: choose their hosts, tell the ledger who has them, plan, and close the gap."""
+
+from tidepool.site.copies.gap import Gap
+from tidepool.site.copies.holders import Holders
+from tidepool.site.copies.naming import Naming
+from tidepool.site.copies.plan import wanted_copies
+from tidepool.site.copies.replicas import Replicas
+from tidepool.site.copies.save import HOLDERS, Capture, SavePhase
+from tidepool.site.copies.spares import Spares
+from tidepool.site.copies.surplus import Surplus
+from tidepool.site.fleet import Host
+from tidepool.site.job import Job, RunPhase
+from tidepool.site.links.transfers import Shipment, Transfers
+from tidepool.site.placement.disk import disk_that_no_host_lends
+from tidepool.site.placement.holders import HolderPlacement
+from tidepool.site.services.pacing import Pacer
+from tidepool.site.state import CampusState
+
+
+class Keeper:
+    def __init__(self, state: CampusState, transfers: Transfers, pacer: Pacer) -> None:
+        self._state = state
+        self._transfers = transfers
+        placement, surplus = HolderPlacement(state), Surplus(state)
+        self._gap = Gap(state, transfers, surplus)
+        self._naming = Naming(state, surplus)
+        self._holders = Holders(state, placement, pacer, transfers)
+        self._spares = Spares(state, placement, transfers)
+        self.replicas = Replicas(state, transfers, self._gap)
+
+    def save(self, job: Job, capture: Capture, runner: Host) -> bool:
+        """The pass for a job whose capture is to be saved. False if that cannot be done now."""
+        state = self._state
+        job.save.replicate()
+        if disk_that_no_host_lends(job, capture.proposal, state):
+            return False  # it would take the place of a checkpoint that can be restored
+        is_committing = self._naming.commit(job, capture, runner)
+        if not is_committing:
+            if not state.sources(job, capture.proposal.checkpoint):
+                return False
+            self._holders.choose(job, runner)
+            self._naming.name_repaired(job, runner)
+        self.close_gap(job, runner)
+        return is_committing or len(job.save.holders) >= HOLDERS
+
+    def keep(self, job: Job, runner: Host | None) -> None:
+        """The pass for any other job. `runner` runs it, or is about to."""
+        state, saved = self._state, job.record.checkpoint
+        if saved and (found := state.holders(job, saved)) and not state.detector.is_in_grace():
+            self._holders.choose(job, runner)
+            self._naming.name_holders(job, saved, found, runner)
+        is_steady = job.run.phase is RunPhase.RUNNING and not job.save.capture
+        self._spares.choose(job, runner if is_steady else None)
+        self.close_gap(job, runner, self.replicas.to_refresh(job) if is_steady else None)
+
+    def close_gap(self, job: Job, runner: Host | None, refreshed: Host | None = None) -> None:
+        self._gap.close(job, wanted_copies(self._state, job, runner, refreshed), runner)
+
+    def forget(self, job: Job) -> None:
+        self.replicas.forget(job)
+        self._holders.forget(job)
+
+    def to_holders(self, job: Job) -> list[Shipment]:
+        shipments = self._transfers.of(job)
+        return [shipments[host] for host in job.save.holders if host in shipments]
+
+    def is_queued(self, job: Job) -> bool:
+        """Whether the capture to be saved waits for a link, and has yet to set out for any holder."""
+        if job.save.capture is None or job.save.phase is not SavePhase.REPLICATING:
+            return False
+        checkpoint = job.save.capture.proposal.checkpoint
+        ours = [each for each in self.to_holders(job) if each.checkpoint == checkpoint]
+        has_arrived = any(host.can_send(job.id, checkpoint) for host in job.save.holders)
+        return bool(ours) and not (has_arrived or any(map(self._transfers.has_set_out, ours)))
+
+    def is_on_its_way(self, job: Job, target: Host | None) -> bool:
+        shipment = self._transfers.of(job).get(target) if target else None
+        return shipment is not None and self._transfers.has_set_out(shipment)
+
+    def withdraw(self, job: Job) -> None:
+        """Stop sending the capture in hand."""
+        for shipment in list(self._transfers.of(job).values()):
+            if job.save.capture and shipment.checkpoint == job.save.capture.proposal.checkpoint:
+                self._transfers.cancel(shipment)
