@@ -82,3 +82,7 @@ If a writer turns out to be at another writer's FIFO, or two have one path and d
 The price is that a tight loop which only opens and closes FIFOs can be sent back.
 
 **Wrong turns.** A thread that has just gone to sleep can stay on the scheduler's queue, and then shows no `wchan`. Reading its `syscall` first waits for that. With two writers at one FIFO, 1 run in 30 lost the job, because inotify merged the second's event with the first's before that had been signalled. With two watches each, none of 120 did.
+
+**Measured,** on four cores of a machine at a load of about 35. A small job's save, with the test's copy, took a median of 0.11 s over 8 runs. It took 0.13 s with a waiting reader, 0.15 s with a writer and 0.40 s with 20 writers.
+Four tight loops over FIFOs had 200 snapshots each, with a restore after every tenth, and none was sent back or wrong. Only the one with a 10 ms timer had any declined, 3 of them.
+A computing process found a reader missing in 2 of 3 runs before every thread was parked, and in none of 6 since.

@@ -49,23 +49,24 @@ async def test_a_fifo_that_has_taken_the_name_is_not_opened_instead(start):
     assert await through_moves(await start(AT_FIFO % "seq 3 >d/a" + script)) == "143\n"
 
 
-async def test_a_fifos_reader_is_back_before_anyone_can_look(moved, monkeypatch):
+@pytest.mark.parametrize("between", ["time.sleep(0.02)", "sum(range(10**6))"])
+async def test_a_fifos_reader_is_back_before_anyone_can_look(moved, monkeypatch, between):
     def slowly(calls, *rest, usual=Calls._let_go_of):
         usual(calls, *rest)
         time.sleep(0.1)
 
     monkeypatch.setattr(Calls, "_let_go_of", slowly)
-    program = """
+    program = f"""
 os.mkfifo("fifo")
 if not (reader := os.fork()): os.open("fifo", os.O_RDONLY); os._exit(0)
 time.sleep(0.3)
-def is_waiting(): return open(f"/proc/{reader}/wchan").read() in ("wait_for_partner", "fifo_open")
+def is_waiting(): return open(f"/proc/{{reader}}/wchan").read() in ("wait_for_partner", "fifo_open")
 while not is_waiting(): pass
 open("waiting", "w").close()
 missed = 0
 while os.access("waiting", os.F_OK):
     missed += not is_waiting() and not is_waiting()
-    time.sleep(0.02)
+    {between}
 print(missed); os.open("fifo", os.O_WRONLY); os.wait()
 """
     assert await moved(program) == "0\n"
