@@ -79,3 +79,10 @@ def test_only_a_host_that_knows_the_field_gets_the_job():
 def test_a_results_link_is_followed_from_that_path(target, outside):
     way = Links({b"link", b"x"}, {b"link": target}.get, b"/home/a/p").way_from(b"link")
     assert (way.outside or None, way.passed[1:]) == (outside, [] if outside else [b"x"])
+
+
+@pytest.mark.parametrize(("writing", "code"), [(">", 1), (">>", 0)])
+async def test_a_log_that_a_new_start_empties_is_noticed_there_too(start, writing, code):
+    program = "sh -c '[ -e once ] && exec echo late; : >once; echo early; exit 85'"
+    outcome = (await (await start(f"{program} {writing}log", workdir="/home/ada/run")).finish()).outcome
+    assert (outcome.exit_code, "emptied 'log'" in outcome.detail) == (code, bool(code))
