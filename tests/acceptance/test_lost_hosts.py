@@ -190,7 +190,9 @@ def test_the_pi_example_shows_one_chain_across_a_loss(up):
 
 
 def test_the_heat_example_gives_the_same_plate_across_a_loss(up, tmp_path):
-    output = run_example_through_a_loss(up(), "heat", "cc -O2 -o heat heat.c && ./heat 256 2000")
+    due_at_first = "[ -e plate.bin ] || export TIDEPOOL_DUE=/"  # or it would end before a save is wanted
+    command = f"{due_at_first}; cc -O2 -o heat heat.c && ./heat 256 2000"
+    output = run_example_through_a_loss(up(), "heat", command)
     subprocess.run(["cc", "-O2", "-o", "heat", EXAMPLES / "heat/heat.c"], cwd=tmp_path, check=True)
     assert output == subprocess.check_output(["./heat", "256", "2000"], cwd=tmp_path, text=True)
     assert (tmp_path / "results/plate.bin").read_bytes() == (tmp_path / "plate.bin").read_bytes()

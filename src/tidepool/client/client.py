@@ -467,11 +467,13 @@ class Client:
             for job, (bundle, inner) in files.items()
             if bundle
         }
-        fetch = downloads.fetch_results if checkpoints is None else downloads.fetch_checkpoint
-        get_batch = (
-            functools.partial(downloads.batch_of_results, self._transport) if checkpoints is None else None
-        )
-        return arrays.fetch_each(wanted, functools.partial(fetch, self._transport), progress, get_batch)
+        if checkpoints is not None:
+            work = self.spec(next(iter(wanted))).work if wanted else ""
+            fetch = functools.partial(downloads.fetch_checkpoint, self._transport, work=work)
+            return arrays.fetch_each(wanted, fetch, progress, None)
+        fetch = functools.partial(downloads.fetch_results, self._transport)
+        get_batch = functools.partial(downloads.batch_of_results, self._transport)
+        return arrays.fetch_each(wanted, fetch, progress, get_batch)
 
     def checkpoints(self, job: JobId) -> list[CheckpointView]:
         """Have the latest saved checkpoint of a job, or of each job of an array, brought to the vault.
