@@ -15,6 +15,8 @@ only while the cache has room to spare.
 **Cost.** Jobs that run side by side each unpack the bundle, and do not share its page cache. That disk was already booked for each of
 them. It is still fetched once.
 
+**Since then,** one user's jobs [share large data](../one-copy-of-data.md) again, with its locks.
+
 **Test.** `test_jobs_on_one_host_share_no_locks_on_their_software_or_data`.
 
 **Other ways.** An overlay for each job was weighed and not tried. An ordinary user cannot mount one on the oldest kernels that hosts may

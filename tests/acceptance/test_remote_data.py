@@ -7,6 +7,7 @@ from hashlib import md5
 from tests.live_folders import found_in
 from tests.origins import serving
 from tidepool.client import Client, JobSpec
+from tidepool.model.job import Stream
 
 MB = 1 << 20
 LARGE = random.Random(1).randbytes(20 * MB)
@@ -77,3 +78,18 @@ def test_software_outlasts_the_removal_of_its_job_on_a_host(up, tmp_path):
     cache = world.node("lab1-host1") / "data/work/inputs"
     world.until(lambda: len(list(cache.iterdir())) < 2)
     assert list(cache.glob("*/files/tool"))
+
+
+def test_damage_to_data_that_two_jobs_have_in_common_reaches_neither_answer(up, tmp_path):
+    world = up(labs=["slots = 2"])
+    (tmp_path / "large").write_bytes(LARGE)
+    script = "echo ready >&2; until [ -e /tmp/finish-$TIDEPOOL_JOB ]; do sleep 0.1; done; md5sum </data/large"
+    flags = ("--checkpoint=exit", "--memory=100MB", "--disk=50MB", "--data", tmp_path / "large")
+    jobs = [world.submit(*flags, "--", "sh", "-c", script) for _ in range(2)]
+    world.until(lambda: all(world.client.tail(job, Stream.STDERR).data for job in jobs))
+    [copy] = found_in(world.node("lab1-host1"), "data/work/inputs/*/files*/data")
+    with copy.open("r+b") as writer:
+        writer.write(b"rot")
+    for job in jobs:
+        world.status(job, lambda view: view.is_over or world.tell_to_finish(view.id, "lab1-host1"))
+        assert world.run("logs", job).stdout == f"{md5(LARGE).hexdigest()}  -\n"

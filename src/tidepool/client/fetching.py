@@ -11,15 +11,17 @@ from typing import TYPE_CHECKING
 import msgspec
 from msgspec.structs import replace
 
+from tidepool.client.calls import Caller
 from tidepool.client.inputs import is_s3, require_address
 from tidepool.client.progress import Progress
 from tidepool.client.transport import Transport
 from tidepool.files import blobs, wire
 from tidepool.files.blobs import BlobSource
-from tidepool.files.bundle import Entry, is_safe_path, read_index, read_manifest, shown
+from tidepool.files.bundle import Entry, Part, is_safe_path, read_index, read_manifest, shown
 from tidepool.files.pack import Description, Packed, imply_directories
 from tidepool.files.sources import clash
 from tidepool.files.unpack import unpack
+from tidepool.model import routes
 from tidepool.model.data import FetchRequest, FetchView
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import Digest
@@ -49,6 +51,8 @@ class Fetcher:
         views = {each: FetchView() for each in addresses if each not in self.bundles}
         urls = {each: self._url_of(each) for each in views}
         stop = threading.Event()
+        if urls:
+            self._require_support()
         with ThreadPoolExecutor(AT_ONCE) as threads:
             pending = {threads.submit(self._follow, each, url, views, stop) for each, url in urls.items()}
             try:
@@ -61,12 +65,17 @@ class Fetcher:
             finally:
                 stop.set()
 
-    def source_of(self, bundle: Bundle) -> BlobSource:
+    def describe(self, bundle: Bundle) -> tuple[Entry, tuple[Part, ...]]:
+        """Its one file, and the parts of that."""
+        source = cache(self._source_of(bundle))
+        return read_index(bundle, source)[0], read_manifest(bundle, source).data
+
+    def _source_of(self, bundle: Bundle) -> BlobSource:
         path = f"/vault/fetched/{bundle.digest}"
         return lambda digest: self._transport.request("GET", f"{path}/{digest}", wait=WAIT_SECONDS).body
 
     def download(self, bundle: Bundle, folder: Path) -> Path:
-        unpack(bundle, self.source_of(bundle), folder)
+        unpack(bundle, self._source_of(bundle), folder)
         return folder / DATA_ENTRY
 
     @cached_property
@@ -74,6 +83,13 @@ class Fetcher:
         from tidepool.client.s3 import Signer
 
         return Signer()
+
+    def _require_support(self) -> None:
+        """A leader of 0.5 would meet a vault's question about a fetch with silence."""
+        try:
+            Caller(self._transport)(routes.ORIGINS, routes.Nothing())
+        except TidepoolError as error:
+            raise _explained(error, "") from None
 
     def _url_of(self, address: str) -> str:
         require_address(address)
@@ -100,7 +116,7 @@ class Fetcher:
 
 def _explained(error: TidepoolError, address: str) -> TidepoolError:
     if error.code is Code.NOT_FOUND:
-        return TidepoolError(error.code, "This pool fetches no addresses until its brokers are upgraded.")
+        return TidepoolError(error.code, f"{error} Brokers before release 0.6 fetch no addresses.")
     if is_s3(address) and error.code in (Code.INVALID, Code.FORBIDDEN):
         how = f"That is {address[:200]}, with the endpoint, region and keys of your AWS settings."
         return TidepoolError(error.code, f"{error} {how}", error.subcode)
@@ -114,15 +130,17 @@ class Joined(Description):
         """`addresses` are by the names that they land under."""
         entries, data = {each.path: each for each in packed.entries}, list(packed.manifest.data)
         self.elsewhere: dict[Digest, Bundle] = {}
-        for name, address in sorted(addresses.items()):
-            source = cache(fetcher.source_of(bundle := fetcher.fetch(address)))
-            [entry], parts = read_index(bundle, source), read_manifest(bundle, source).data
+        fetcher.fetch_all(addresses.values())
+        bundles = {name: fetcher.bundles[addresses[name]] for name in sorted(addresses)}
+        with ThreadPoolExecutor(AT_ONCE) as threads:
+            described = list(threads.map(fetcher.describe, bundles.values()))
+        for (name, bundle), (entry, parts) in zip(bundles.items(), described, strict=True):
             _add(entries, replace(entry, path=os.fsencode(name)))
             data += parts
             self.elsewhere |= {part.digest: bundle for part in parts}
         self.entries, self.found, self._packed = list(entries.values()), packed.found, packed
         super().__init__(self.entries, data)
-        fetched = sorted((os.fsencode(name), fetcher.fetch(each).digest) for name, each in addresses.items())
+        fetched = [(os.fsencode(name), bundle.digest) for name, bundle in bundles.items()]
         self.digest_without_times = blobs.digest_of(
             msgspec.msgpack.encode((packed.digest_without_times, fetched))
         )

@@ -15,6 +15,7 @@ from tidepool.client.inputs import (
     is_address,
     is_in_pool,
     is_numbered,
+    require_address,
     row_path,
     templates_of,
 )
@@ -112,6 +113,8 @@ class JobFile(Struct, frozen=True):
             )
         spec = JobSpec(**self._settings())
         check_spec(spec)
+        for address in filter(is_address, self.data):
+            require_address(address)
         check_data_names(set(map(data_name, self.data)), spec.runtime)
         return spec
 

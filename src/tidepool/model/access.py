@@ -93,6 +93,7 @@ class Act(StrEnum):
     ORIGIN_REMOVE = "origin.remove"
     DATA_PUT = "data.put"
     DATA_REMOVE = "data.remove"
+    DATA_READ = "data.read"  # of what was fetched for another user
     # Of another user's jobs. Any change to one is "job." and the last word of its route.
     JOB_SUBMIT = "job.submit"
     JOB_REMOVE = "job.remove"

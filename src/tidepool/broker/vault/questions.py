@@ -265,6 +265,7 @@ class ReadFetched(_Question, frozen=True):
         user = core.accounts.acting_user(self.token, self.as_user)
         bundle = core.storage.was_fetched(user, self.bundle)
         core.storage.pin(user, self.bundle)
+        core.accounts.note_read(self.token, user, Act.DATA_READ, self.bundle[:12])
         return Answer(Grant(inputs_namespace(core, user, self.bundle), bundle))
 
 
