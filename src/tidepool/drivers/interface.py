@@ -30,6 +30,7 @@ from tidepool.checkpoint.capture.held import Limits
 from tidepool.checkpoint.capture.tracker import Capture, Tracker
 from tidepool.checkpoint.tables.manifest import Manifest
 from tidepool.checkpoint.virtual_files import Extract, Pieces, VirtualFiles
+from tidepool.drivers.sandbox.leftovers import Awaited as Awaited
 from tidepool.drivers.sandbox.looks import LookFolder as LookFolder
 from tidepool.drivers.traits import traits_of as traits_of
 from tidepool.files.cursor import Place
@@ -39,14 +40,6 @@ from tidepool.model.platforms import Platform
 from tidepool.model.spec import JobSpec, Resources
 
 OUT_OF_MEMORY = Outcome(Cause.LOST, detail="the host ran out of memory")
-
-
-@dataclass(frozen=True)
-class Awaited:
-    """The processes that keep a job going after its command's end."""
-
-    names: str = ""
-    is_stuck: bool = False  # they hardly compute, and the job will fail unless they end
 
 
 @dataclass

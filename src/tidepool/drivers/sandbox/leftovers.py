@@ -12,7 +12,6 @@ from collections.abc import Callable
 from dataclasses import dataclass
 
 from tidepool import linux, process_tree
-from tidepool.drivers.interface import Awaited
 
 GRACE_SECONDS = 30.0  # for idle daemons, and for all that a failed command leaves
 IDLE_SECONDS = 3600.0  # for any other process that hardly computes
@@ -30,6 +29,14 @@ class Leftovers:
 
     note: str = ""  # names them
     fails_job: bool = False
+
+
+@dataclass(frozen=True)
+class Awaited:
+    """The processes that keep a job going after its command's end."""
+
+    names: str = ""
+    is_stuck: bool = False  # they hardly compute, and the job will fail unless they end
 
 
 @dataclass(frozen=True)
