@@ -19,7 +19,7 @@ def test_a_declined_job_runs_on_and_says_why_until_it_can_be_saved(up):
     view = world.status(job, lambda view: view.reason_code == "snapshot_declined")
     waiting = world.begin("wait", job, stderr=subprocess.PIPE, text=True)
     for said in (view.reason, " ".join(world.run("status", job).stdout.split()), waiting.stderr.readline()):
-        assert "watches for files being opened" in said and 'files"' in said
+        assert "watches for files being opened" in said and 'checkpoint = "exit"' in said
 
     tell(world, job, "close", lambda later: later.saved_checkpoint > view.saved_checkpoint)
     assert len(world.instances(job)) == 1

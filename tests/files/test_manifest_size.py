@@ -6,7 +6,7 @@ import msgspec
 import pytest
 
 from tests.files.test_bundles import contents_of
-from tidepool.broker.vault.service import _offered_manifest
+from tidepool.broker.vault.uploads import offered_manifest
 from tidepool.files import blobs
 from tidepool.files.blobs import PART_BYTES
 from tidepool.model.errors import TidepoolError
@@ -19,7 +19,7 @@ from tidepool.model.errors import TidepoolError
 )
 def test_a_padded_manifest_is_refused(filling):
     with pytest.raises(TidepoolError, match="far longer"):
-        _offered_manifest(
+        offered_manifest(
             *blobs.encode(msgspec.msgpack.encode({"format": 1, "index": [], "data": []} | filling))
         )
 
@@ -32,4 +32,4 @@ def test_the_longest_manifests_that_packing_makes_are_taken(tmp_path, files):
             file.seek(PART_BYTES)
             file.write(b"%d." % number)
     packed = contents_of(tmp_path)
-    assert _offered_manifest(packed.bundle.digest, packed.blob(packed.bundle.digest)) == packed.manifest
+    assert offered_manifest(packed.bundle.digest, packed.blob(packed.bundle.digest)) == packed.manifest
