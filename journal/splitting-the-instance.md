@@ -56,6 +56,11 @@ The old and the new core were given the same events, and every effect, report an
 
 None of those runs the worker or the drivers. For them there are only the tests with real processes.
 
+## What failed
+
+Moving `Awaited` into the interface made every VM's guest panic. A guest runs `leftovers.py` with only a few of our modules, and no VM test was run before that change went in.
+The type is back where it was, and `tests/test_shape.py` now checks what a guest's modules import.
+
 ## What looked dead
 
 - The freezer's ways of holding a thread on arm64 were dead. Only a VM's monitor is frozen now, and VMs need x86_64. `cuts.py` stays, since waking a paused pool uses it.

@@ -11,6 +11,8 @@ from pathlib import Path
 
 import pytest
 
+from tidepool.drivers.vm import guest_files
+
 ROOT = Path(__file__).parents[1]
 SOURCE = ROOT / "src" / "tidepool"
 
@@ -106,6 +108,13 @@ def test_what_an_executor_runs_in_a_job_imports_only_what_is_sent_with_it():
     names = {name for each in MODULES if each.startswith(sent) for name in imports_of(each)}
     assert names
     assert [name for name in names if not any(is_under(name, each) for each in allowed)] == []
+
+
+def test_what_a_guest_runs_imports_only_what_is_sent_with_it():
+    paths = (path for path in guest_files.contents() if path.startswith("own/"))
+    sent = {path.removeprefix("own/").removesuffix(".py").replace("/", ".") for path in paths} & set(MODULES)
+    assert sent
+    assert {f"{each} imports {other}" for each in sent for other in ours_in(each) - sent} == set()
 
 
 def test_the_table_names_every_package_once():
