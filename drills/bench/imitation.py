@@ -44,7 +44,7 @@ from tidepool.model.host_messages import (
 )
 from tidepool.model.ids import Address, HostName, JobId, LabName, Ticket
 from tidepool.model.job import Cause, Checkpoint, Ending, Outcome, Output, Proposal, SegmentReceipt
-from tidepool.model.spec import GIB, JobSpec, Resources
+from tidepool.model.spec import CHECKPOINT, GIB, SNAPSHOTS, JobSpec, Resources
 from tidepool.net.acceptor import MAX_WAITING
 from tidepool.net.http import client_session
 from tidepool.net.tls import Credentials, client_context
@@ -132,8 +132,7 @@ class ImitatedHost:
     def hello(self) -> Hello:
         self._note("hello", "", 0, 0)
         known = self._memory.known
-        hello = self._core.hello(self._port, known.generation, known.stamp, time.monotonic())
-        return replace(hello, streams=True)
+        return self._core.hello(self._port, known.generation, known.stamp, time.monotonic())
 
     def obey(self, order: JobOrder) -> None:
         if isinstance(order, News):
@@ -284,7 +283,13 @@ async def _run(
             for index, (name, credentials) in enumerate(members.items()):
                 labels = (RARE_LABEL,) if lab.has_rare_host and index == 0 else ()
                 slots = 1 if labels else lab.slots
-                offer = Offer(slots, Resources(slots * 2 * GIB, slots * 50 * GIB, slots), "x86_64", labels)
+                offer = Offer(
+                    slots,
+                    Resources(slots * 2 * GIB, slots * 50 * GIB, slots),
+                    "x86_64",
+                    labels,
+                    features=(CHECKPOINT, SNAPSHOTS),
+                )
                 offer = replace(offer, version=VERSION)
                 core = HostCore(name, secrets.token_hex(8), offer, time.monotonic())
                 http = await stack.enter_async_context(client_session(client_context(credentials), lab.ip))

@@ -67,7 +67,7 @@ from tidepool.model.job import (
     SegmentReceipt,
     Stream,
 )
-from tidepool.model.spec import GIB, Bundle, JobSpec, Resources
+from tidepool.model.spec import CHECKPOINT, GIB, SNAPSHOTS, Bundle, JobSpec, Resources
 from tidepool.model.views import JoinGrant, Role
 from tidepool.net.channel import Channel
 from tidepool.net.channel import connect as dial
@@ -78,7 +78,7 @@ from tidepool.node.folder import Folder
 
 CAMPUS, LABS = "north", ("a", "b", "c")
 HOSTS = tuple(f"{lab}-host1" for lab in LABS)
-OFFER = Offer(100_000, Resources(GIB << 20, GIB << 30, 100_000), "x86_64")
+OFFER = Offer(100_000, Resources(GIB << 20, GIB << 30, 100_000), "x86_64", features=(CHECKPOINT, SNAPSHOTS))
 STEP_SECONDS = 0.002
 SPEC = JobSpec(("simulate", "--steps", "1000000", "--config", "run.toml"))
 SINGLES_SHARE = 0.1  # of a month's jobs; the rest are in arrays

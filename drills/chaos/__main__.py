@@ -19,7 +19,6 @@ from drills.chaos.trial import Result, run_seed
 @click.option("--reached", is_flag=True, help="Print how often each rare event came about.")
 @click.option("--upkeep", is_flag=True, help="Also drain labs, change classes and stock software.")
 @click.option("--damage", is_flag=True, help="Instead, also break a lab, fill disks, rot and start cold.")
-@click.option("--streams/--no-streams", default=True, help="Hosts keep drafts in memory, and relay.")
 @click.option("--crowd", is_flag=True, help="Instead, add queues, large and growing jobs, and cuts of pairs.")
 @click.option("--networks", is_flag=True, help="Also add NATs, firewalls, slow hosts and dying relays.")
 @click.option("--workflows", is_flag=True, help="Jobs also wait for others, which are rerun and removed.")
@@ -35,7 +34,6 @@ def main(
     reached: bool,
     upkeep: bool,
     damage: bool,
-    streams: bool,
     crowd: bool,
     networks: bool,
     workflows: bool,
@@ -56,7 +54,6 @@ def main(
         run_seed,
         upkeep=upkeep,
         damage=damage,
-        streams=streams,
         crowd=crowd,
         networks=networks,
         workflows=workflows,

@@ -3,12 +3,9 @@
 from math import inf
 from typing import assert_never
 
-from msgspec.structs import replace
-
 from drills.chaos.disk import Key
 from drills.chaos.exports import Exports
 from drills.chaos.hardware import Hardware
-from drills.chaos.layout import Engine
 from drills.chaos.link import Link
 from drills.chaos.peers import Peers
 from drills.chaos.process import sleep
@@ -60,8 +57,6 @@ class Agent(Shell):
             self.world.oracle.shown(order.record)
         if isinstance(order, Prepare) and not order.stock_seconds:
             self.world.oracle.ordered(self.machine, order)
-            if self.machine.desktop.engine is Engine.OF_0_4:
-                order = replace(order, spec=replace(order.spec, checkpoint="exit"))
         if isinstance(order, News):
             self.witness(order.stamp)
         if isinstance(order, Prepare) and order.stock_seconds:
@@ -118,7 +113,7 @@ class Agent(Shell):
         self.link.send(Stocked(order.job, not self.disk.is_full))
 
     async def _persist(self, key: Key) -> None:
-        require(self.streams and key not in self.bases, "P1", f"{self.machine.node} cannot persist {key}")
+        require(key not in self.bases, "P1", f"{self.machine.node} cannot persist {key}")
         await sleep(self.world.random.choice((0.01, 0.5, 5.0)))
         state = self.in_memory.get(key)
         copy = await self.keep(key, state) if state and self.has_room_for(key[0], state.size) else None

@@ -22,6 +22,7 @@ class Barriers:
     closed: set[str] = field(default_factory=set)  # labs and hosts that accept no connection
     rates: dict[str, float] = field(default_factory=dict)  # of the hosts that are slower than planned
     relays: dict[str, Relay] = field(default_factory=dict)  # by controller
+    hides_relays: bool = False  # hosts reach their controllers, and not the relays beside them
 
     def admit(self, campus: str, machine: Hardware) -> bool:
         """A connection from that campus."""

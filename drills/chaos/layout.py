@@ -8,7 +8,7 @@ from random import Random
 from tidepool.broker.core import Settings
 from tidepool.model.fleet import CampusPlan, LabPlan, Offer
 from tidepool.model.platforms import ANYWHERE, Cpu, Platform
-from tidepool.model.spec import CHECKPOINT, FEATURES, SNAPSHOTS, Resources
+from tidepool.model.spec import FEATURES, SNAPSHOTS, Resources
 from tidepool.policy.tuning import Tuning
 
 MIB = 1 << 20
@@ -20,13 +20,11 @@ MIDNIGHT = 20_000 * 86_400.0  # the wall clock when a run begins
 class Engine(Enum):
     PROVEN = auto()
     UNPROVEN = auto()
-    OF_0_4 = auto()  # none: it saves every job as files
 
 
 _FEATURES = {
     Engine.PROVEN: FEATURES,
     Engine.UNPROVEN: tuple(name for name in FEATURES if name != SNAPSHOTS),
-    Engine.OF_0_4: FEATURES[: FEATURES.index(CHECKPOINT)],
 }
 
 

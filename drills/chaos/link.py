@@ -143,7 +143,7 @@ class Visit:
         end.on_message, end.on_close = self._hear, lambda: link.part_with(self, TurnAway(""))
         agent.core.paused_seconds = self._process.slept_seconds
         hello = agent.core.hello(1, agent.known.generation, agent.known.stamp, self._process.now)
-        end.send(replace(hello, streams=agent.streams, own_address=agent.own_address))
+        end.send(replace(hello, own_address=agent.machine.node))
         self._expect(WELCOME_SECONDS)
 
     def keep_up(self) -> None:

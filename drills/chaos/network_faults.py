@@ -8,20 +8,10 @@ from drills.chaos.faults import Faults
 from drills.chaos.world import World
 
 
-def upgrade(world: World, is_upgraded: Callable[[], bool] = lambda: True) -> None:
-    """Before the world has run."""
-    world.is_upgraded = is_upgraded
-    for machine in world.machines.values():
-        if machine.agent:
-            machine.agent.upgrade_by_chance()
-
-
 def raise_barriers(world: World, random: Random) -> None:
-    """One pool in five is open, and in the middle of an upgrade."""
+    """One pool in five is open."""
     if random.random() < 0.2:
-        upgrade(world, lambda: random.random() < 0.6)
         return
-    upgrade(world)
     barriers, nat, closed = world.barriers, random.choice((0, 0.5, 1, 1)), random.choice((0, 1 / 3, 1))
     barriers.behind_nat = {campus for campus in world.layout.campuses if random.random() < nat}
     labs = dict.fromkeys(desktop.lab for desktop in world.layout.desktops)

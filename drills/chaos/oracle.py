@@ -93,9 +93,8 @@ class Oracle:
         """As far as snapshots and campuses go."""
         spec = self.lineage.spec_of(record.id)
         has_engine = not spec.snapshots if host.engine is Engine.UNPROVEN else True
-        can_read = host.engine is not Engine.OF_0_4 or spec.checkpoint is None
         is_allowed = self.lineage.admits(record.id, host.campus)
-        return is_allowed and has_engine and can_read and host.can_resume(self.bound_to(record))
+        return is_allowed and has_engine and host.can_resume(self.bound_to(record))
 
     def before_damage(self, machine: Hardware, keys: list[Key]) -> None:
         """A copy that is destroyed between its vouch and the commit is beyond anyone's knowledge."""

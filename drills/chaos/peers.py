@@ -13,7 +13,6 @@ from tidepool.host.peers import stream
 from tidepool.host.peers.meetings import MEET_SECONDS, REACH_SECONDS
 from tidepool.model.host_messages import CRAWL_SECONDS, Transfer, TransferFailed, TransferFault, crawl_report
 
-OLD_STALL_SECONDS = 10.0  # of a simulated agent that has no rendezvous
 POLL_SECONDS = 0.5
 
 
@@ -63,7 +62,7 @@ class Peers:
         self.sessions.pop(transfer_id, None)
 
     async def _run(self, session: Session) -> None:
-        fault = await (self._meet(session) if session.order.rendezvous else self._meet_as_of_old(session))
+        fault = await self._meet(session)
         if fault is None and session.is_current:
             fault = await (self._wait(session) if session.is_sending else self._receive(session))
         session.end(fault)
@@ -75,7 +74,7 @@ class Peers:
         machine = self._world.machines[peer.own_address or peer.name]
         while session.is_current and session.other is None:
             peers = machine.port if isinstance(machine.port, Peers) else None
-            if relay := barriers.relays.get(order.rendezvous.relay or ""):
+            if relay := None if barriers.hides_relays else barriers.relays.get(order.rendezvous.relay or ""):
                 was_answered |= relay.controller.alive and self._joins(relay.controller.node)
                 may_pass = order.rendezvous.token in relay.grants
             else:
@@ -92,24 +91,6 @@ class Peers:
             else:
                 await sleep(min(POLL_SECONDS, 0.01 + process.now - session.heard_at))
         session.heard_at = process.now
-        return None
-
-    async def _meet_as_of_old(self, session: Session) -> TransferFault | None:
-        order, process = session.order, self._agent.process
-        peer = order.target if session.is_sending else order.source
-        dials = (order.target.address is not None or order.source.address is None) == session.is_sending
-        machine = self._world.machines[peer.address or peer.name]
-        while session.is_current and session.other is None:
-            peers = machine.port if isinstance(machine.port, Peers) else None
-            is_open = self._world.barriers.admit(self._agent.machine.desktop.campus, machine)
-            in_reach = peers is not None and self._can_talk(peers._agent) and is_open
-            other = peers.sessions.get(order.id) if peers and dials and in_reach else None
-            if other and other.other is None and other.is_sending != session.is_sending:
-                session.other, other.other = other, session
-            elif process.now > session.heard_at + (MEET_SECONDS if dials else OLD_STALL_SECONDS):
-                return TransferFault.UNREACHABLE if dials and not in_reach else TransferFault.BROKEN
-            else:
-                await sleep(min(POLL_SECONDS, 0.01 + process.now - session.heard_at))
         return None
 
     async def _wait(self, session: Session) -> TransferFault | None:
@@ -175,7 +156,7 @@ class Peers:
             return TransferFault.BROKEN
         if self._can_talk(other.agent, relay):
             session.heard_at = now
-        patience = stream.STALL_SECONDS if session.order.rendezvous else OLD_STALL_SECONDS
+        patience = stream.STALL_SECONDS
         return TransferFault.BROKEN if now > session.heard_at + patience else None
 
     def _can_talk(self, other: Shell, relay: Relay | None = None) -> bool:

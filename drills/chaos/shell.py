@@ -7,7 +7,6 @@ from msgspec.structs import replace
 
 from drills.chaos.disk import Key, added, is_intact, stored
 from drills.chaos.hardware import Hardware
-from drills.chaos.layout import Engine
 from drills.chaos.process import sleep
 from drills.chaos.program import State
 from drills.chaos.servers import Servers
@@ -24,10 +23,6 @@ class Shell(ABC):
         self.known = disk.known
         self.process = world.new_process(machine.node)
         self.jobs = world.new_process(machine.node)  # which a pause of the agent may leave running
-        self.streams = world.streaming_share > 0 and world.random.random() < world.streaming_share
-        self.streams |= world.layout.imitates_snapshots and machine.desktop.engine is not Engine.OF_0_4
-        self.own_address: str | None = None
-        self.upgrade_by_chance()
         self.in_memory: dict[Key, State] = {}
         self.bases: dict[Key, Checkpoint] = {}  # of the captures that it holds only a delta of
         left = [(key, state) for key in list(disk.written) if (state := disk.verify(key))]
@@ -38,10 +33,6 @@ class Shell(ABC):
             sizes[job] = state.size
         desktop = machine.desktop
         self.core = HostCore(desktop.name, world.new_id("run"), desktop.offer, self.process.now, copies)
-
-    def upgrade_by_chance(self) -> None:
-        if self.world.is_upgraded():
-            self.own_address, self.streams = self.machine.node, True
 
     @abstractmethod
     def obey(self, order: JobOrder) -> None: ...

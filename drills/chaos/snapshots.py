@@ -24,7 +24,7 @@ def with_unlike_hosts(layout: Layout, random: Random) -> Layout:
     """Most of a lab's hosts are alike."""
     platforms = random.sample(PLATFORMS, random.choice((1, 2, 2, 3, 5)))
     usual = {desktop.lab: random.choice(platforms) for desktop in layout.desktops}
-    weights = random.choice(((1, 0, 0), (8, 1, 1), (3, 1, 2)))
+    weights = random.choice(((1, 0), (8, 2), (3, 3)))
     desktops = (
         replace(
             desktop,
@@ -62,10 +62,9 @@ class SnapshotFaults:
     def update(self) -> None:
         """Under a running agent, which then proves its engine again."""
         machine = self._faults._pick()
-        if machine.desktop.engine is not Engine.OF_0_4:
-            self._faults._say("a host's packages are updated", machine.node)
-            own = machine.desktop.platform
-            self._change(machine, Platform(self._random.choice((own.os, own.os, "debian-13")), own.cpu))
+        self._faults._say("a host's packages are updated", machine.node)
+        own = machine.desktop.platform
+        self._change(machine, Platform(self._random.choice((own.os, own.os, "debian-13")), own.cpu))
 
     async def add_missing_hosts(self, users: Users) -> None:
         """As an administrator would, for a job that no sound host could take even if it were idle."""
@@ -90,24 +89,6 @@ class SnapshotFaults:
     def mend(self) -> None:
         for machine in self._world.machines.values():
             machine.fails_restores = False
-        self._upgrade_for_exports()
-
-    def _upgrade_for_exports(self) -> None:
-        """An ended job's snapshot must be kept for as long as all the hosts that may have it are of 0.4.0."""
-        world = self._world
-        for record in world.oracle.records.values():
-            allowed = [
-                each
-                for each in world.machines.values()
-                if not each.is_revoked and world.oracle.lineage.admits(record.id, each.desktop.campus)
-            ]
-            keepers = [each for each in allowed if (record.id, record.checkpoint) in each.disk.written]
-            is_kept = keepers and not record.is_settled and record.saved and record.saved.platform
-            if is_kept and all(each.desktop.engine is Engine.OF_0_4 for each in allowed):
-                world.note("a host was upgraded to export a snapshot", record.id)
-                keepers[0].kill()
-                keepers[0].become(replace(keepers[0].desktop, engine=Engine.UNPROVEN))
-                keepers[0].start()
 
     def _change(self, machine: Machine, platform: Platform) -> None:
         engine = Engine.UNPROVEN if self._random.random() < 0.3 else Engine.PROVEN

@@ -35,8 +35,6 @@ class Stage(ABC):
         self.copies_share_rot = False  # as a store's do, whose versions share blocks
         self.may_overrun = False  # a controller's bound on its rounds for one event
         self.may_err = False
-        self.streaming_share = 0.0  # of the agents that start; the rest work as those of 0.3.0
-        self.is_upgraded: Callable[[], bool] = lambda: False  # an agent that starts, from 0.4.0
         self.barriers = Barriers()
         self._trace = trace
         self._ids = count(1)

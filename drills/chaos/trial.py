@@ -52,7 +52,6 @@ def run_seed(
     *,
     upkeep: bool = False,
     damage: bool = False,
-    streams: bool = False,
     crowd: bool = False,
     networks: bool = False,
     workflows: bool = False,
@@ -64,8 +63,7 @@ def run_seed(
 ) -> Result:
     """Of every ten seeds, two fail only servers, and one brings back an old ledger.
 
-    With `damage`, three have a broken lab instead of that one. With `streams`, hosts keep captures and drafts
-    in memory and relay what is arriving. In one seed of three, only half of them do.
+    With `damage`, three have a broken lab instead of that one.
     """
     random = Random(f"chaos {seed}")
     only_servers = seed % 10 in (0, 5)
@@ -78,7 +76,6 @@ def run_seed(
         force_setattr(layout.tuning, "dear_seconds_a_gigabyte", -1.0)
     world = World(with_a_large_lab(layout) if damage and seed % 10 > 6 else layout, seed, trace)
     world.oracle.hosts_are_sound = only_servers
-    world.streaming_share = (1.0 if seed % 3 else 0.5) if streams else 0.0
     if networks:
         raise_barriers(world, random)
     world.log(world.layout)

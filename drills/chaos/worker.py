@@ -229,7 +229,7 @@ class Worker:
             PAUSE_SECONDS,
             order.ran_seconds,
             order.end,
-            base=(order.draft or order.base) if agent.streams else None,
+            base=order.draft or order.base,
             platform=platform,
         )
         agent.process.spawn(self._seal, proposal, state)  # which a removal does not interrupt
@@ -245,15 +245,8 @@ class Worker:
         agent, key = self._agent, (self.run.job, proposal.checkpoint)
         if proposal.base:
             agent.bases[key] = proposal.base
-        copy = (
-            agent.hold(key, state, until_saved=bool(proposal.base))
-            if agent.streams
-            else await agent.keep(key, state)
-        )
-        if copy:
-            agent.tell(events.Captured(*self._names, proposal, copy))
-        else:
-            self._capture_failed(proposal.checkpoint.number)
+        copy = agent.hold(key, state, until_saved=bool(proposal.base))
+        agent.tell(events.Captured(*self._names, proposal, copy))
 
     def _capture_failed(self, number: int, trouble: str = "", *, is_declined: bool = False) -> None:
         if self.run.captured_ahead == number:

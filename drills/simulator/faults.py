@@ -217,7 +217,7 @@ class Faults:
         if core is None or desktop.connected or is_deaf:
             return
         desktop.rejoin()
-        hello = replace(core.hello(1, 0, None, now), streams=True, own_address=name)
+        hello = replace(core.hello(1, 0, None, now), own_address=name)
         campus, host = self._servers.stir(desktop.campus, name)
         campus.host_joined(host, hello, name, now)
         if name in self._wires.closed:

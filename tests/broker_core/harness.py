@@ -13,11 +13,11 @@ from tidepool.model import site_messages as site
 from tidepool.model.errors import TidepoolError
 from tidepool.model.fleet import HostInfo, HostState, Offer, Room
 from tidepool.model.job import Cause, Checkpoint, Ending, Head, Outcome, Output, Proposal, Stream
-from tidepool.model.spec import GIB, JobSpec, Resources
+from tidepool.model.spec import CHECKPOINT, GIB, SNAPSHOTS, JobSpec, Resources
 from tidepool.model.views import Member, Role, SubmitRequest, UserRequest
 
 SIGNER = Signer(b"s" * 32)
-OFFER = Offer(1, Resources(8 * GIB, 50 * GIB, 4), "x86_64")
+OFFER = Offer(1, Resources(8 * GIB, 50 * GIB, 4), "x86_64", features=(CHECKPOINT, SNAPSHOTS))
 _unique = itertools.count()
 
 

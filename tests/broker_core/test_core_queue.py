@@ -10,7 +10,7 @@ from tidepool.model import site_messages as site
 from tidepool.model.errors import Code
 from tidepool.model.fleet import HostState, Offer
 from tidepool.model.site_messages import Load
-from tidepool.model.spec import FEATURES, GIB, SNAPSHOTS, Bundle, JobSpec, Resources
+from tidepool.model.spec import CHECKPOINT, FEATURES, GIB, SNAPSHOTS, Bundle, JobSpec, Resources
 from tidepool.model.views import SubmitRequest, UserRequest
 
 NORTH = [f"north-{lab}{number}" for lab in "abc" for number in "12"]
@@ -203,15 +203,6 @@ def offer_everywhere(pool, features):
         pool.report(host.partition("-")[0], host, offer=replace(OFFER, features=tuple(features)))
 
 
-def test_status_says_that_an_old_host_takes_no_snapshots(pool):
-    job = pool.running()
-    assert pool.status(job).checkpoint == "exit"
-    assert "is upgraded, it saves a job only at safe points" in pool.status(job).reason
-    offer_everywhere(pool, FEATURES)
-    assert pool.status(job).checkpoint == "snapshot"
-    assert "upgraded" not in pool.status(job).reason
-
-
 def test_hosts_whose_snapshots_fail_take_only_jobs_that_save_at_exit(pool):
     offer_everywhere(pool, set(FEATURES) - {SNAPSHOTS})
     assert "no host can take snapshots" in refused(Code.INVALID, pool.submit)
@@ -237,7 +228,11 @@ def test_only_the_tasks_that_have_records_are_gone_through(pool):
 
 def test_a_campus_is_sent_no_more_jobs_at_once_than_it_can_place_between_two_beats():
     pool = Pool()
-    pool.report("north", "north-a1", offer=Offer(500, Resources(4000 * GIB, 9000 * GIB, 500), "x86_64"))
+    pool.report(
+        "north",
+        "north-a1",
+        offer=Offer(500, Resources(4000 * GIB, 9000 * GIB, 500), "x86_64", features=(CHECKPOINT, SNAPSHOTS)),
+    )
     pool.submit(array=250)
     for sent in (100, 100, 50):
         pool.say("north", Load(400, pool.seen["north"], 0, {}))

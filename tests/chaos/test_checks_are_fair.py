@@ -9,7 +9,6 @@ from msgspec.structs import replace
 
 from drills.chaos.duties import SOON_SECONDS, Duties, plans_in_force
 from drills.chaos.layout import MIB, PLATFORM, Engine, grid
-from drills.chaos.snapshots import SnapshotFaults
 from drills.chaos.users import Users
 from drills.chaos.verdict import Broken
 from tests.chaos.scripted import LONG, Pool
@@ -98,7 +97,7 @@ def test_a_capture_out_of_turn_is_not_made_twice():
 
 def resumed(pool, job):
     pool.call(lambda core: core.exports.ask("ada", job))
-    pool.run(5)
+    pool.until(lambda: not pool.oracle.records[job].export)
     return pool.call(lambda core: core.admission.rerun("ada", job, RerunRequest(resume=True)).id)
 
 
@@ -144,18 +143,3 @@ def test_a_host_that_has_never_said_that_it_suits_a_job_need_not_be_awaited():
     pool.machines[proven.name].become(proven)
     pool.run(30)
     pool.until_state(pool.submit(checkpoint="snapshot"), "failed")
-
-
-@pytest.mark.parametrize("is_bound", [True, False])
-def test_a_host_is_upgraded_for_an_export_only_if_no_other_may_make_it(is_bound):
-    runner, *others = grid("north", 3, 1)
-    old = [dataclasses.replace(each, engine=Engine.OF_0_4) for each in others]
-    pool = Pool((runner, *old, *labs(OTHER, campus="south")))
-    [job] = start_on_north(pool, LONG, checkpoint="snapshot", campuses=("north",) * is_bound)
-    pool.machines[runner.name].scrap()
-    pool.call(lambda core: core.control.cancel("ada", job))
-    pool.run(700 * is_bound)
-    assert pool.machines[old[0].name].disk.written
-    SnapshotFaults(pool, None, pool.random).mend()
-    assert any(pool.machines[each.name].desktop != each for each in old) == is_bound
-    pool.until(lambda: not any(each.disk.written for each in pool.machines.values()))

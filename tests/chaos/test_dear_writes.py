@@ -7,5 +7,5 @@ from drills.chaos.trial import run_seed
 
 @pytest.mark.parametrize("seed", range(8))
 def test_promises_hold_while_writes_are_dear(seed):
-    result = run_seed(seed, streams=True, only_snapshots=True, dear_writes=True)
+    result = run_seed(seed, only_snapshots=True, dear_writes=True)
     assert not result.promise, result.how

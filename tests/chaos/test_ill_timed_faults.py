@@ -59,7 +59,7 @@ def test_a_missing_safeguard_is_caught(monkeypatch, story, safeguard, promise):
 
 @pytest.mark.parametrize("seed", range(1, 5))
 def test_the_promises_hold(seed):
-    result = run_seed(seed, streams=True, ill_timed=True)
+    result = run_seed(seed, ill_timed=True)
     assert not result.promise, result.how
 
 
@@ -67,7 +67,7 @@ def test_the_promises_hold(seed):
     "seed", [98000036, 98000124, 98001428, 98001979, 98002825, 99006427, 99009467, 99009961]
 )
 def test_a_crowded_seed_that_once_failed(seed):
-    result = run_seed(seed, networks=True, snapshots=True, streams=True, crowd=True, ill_timed=True)
+    result = run_seed(seed, networks=True, snapshots=True, crowd=True, ill_timed=True)
     assert not result.promise, result.how
 
 

@@ -2,7 +2,6 @@
 
 import pytest
 
-from drills.chaos import network_faults
 from drills.chaos.layout import grid
 from drills.chaos.lineage import CAMPUSES
 from drills.chaos.trial import run_seed
@@ -24,7 +23,7 @@ def allow_all(monkeypatch, *modules):
 
 @pytest.mark.parametrize("seed", range(6))
 def test_the_promises_hold_for_restricted_jobs(seed):
-    result = run_seed(seed, restricted=True, streams=True, networks=True, workflows=bool(seed % 2))
+    result = run_seed(seed, restricted=True, networks=True, workflows=bool(seed % 2))
     assert not result.promise, result.how
 
 
@@ -58,7 +57,6 @@ def test_the_broker_alone_keeps_a_job_in_while_its_controller_tries_other_campus
 def test_another_campuses_controller_relays_none_of_it(monkeypatch, is_heeded):
     allow_all(monkeypatch, *[reach] * (not is_heeded))
     pool = Pool(TWO_CAMPUSES)
-    network_faults.upgrade(pool)
     pool.barriers.closed = {each.lab for each in TWO_CAMPUSES}
     for machine in pool.machines.values():
         machine.kill()

@@ -24,7 +24,7 @@ def test_no_promise_is_broken_and_the_pool_comes_to_rest(seed):
     assert not result.promise, f"{result.how}\nRead it with `python -m drills.chaos --seeds {seed} --trace`."
 
 
-@pytest.mark.parametrize("seeds", ["8-9", "8 --networks --snapshots --streams --workflows --restricted"])
+@pytest.mark.parametrize("seeds", ["8-9", "8 --networks --snapshots --workflows --restricted"])
 def test_a_seed_replays_exactly_in_another_process(seeds):
     first, second = (chaos("--seeds", *seeds.split(), "--trace", hash_seed=each).stdout for each in "12")
     assert "** fault:" in first and "ledger JobRecord" in first
@@ -50,17 +50,17 @@ def test_nor_with_a_broken_lab_full_disks_rot_and_cold_starts(seed):
 
 @pytest.mark.parametrize("seed", range(12))
 def test_nor_with_captures_and_drafts_in_memory(seed):
-    result = run_seed(seed, upkeep=seed % 4 == 1, damage=seed % 4 == 2, streams=True)
+    result = run_seed(seed, upkeep=seed % 4 == 1, damage=seed % 4 == 2)
     assert not result.promise, result.how
 
 
 def test_a_controller_that_reaches_a_new_leader_last_hears_of_its_copies_elsewhere():
-    result = run_seed(9705457, streams=True)
+    result = run_seed(9705457)
     assert not result.promise, result.how
 
 
 def test_a_transfer_between_campuses_that_both_controllers_have_forgotten_is_stopped():
-    result = run_seed(9720173, streams=True)
+    result = run_seed(9720173)
     assert not result.promise, result.how
 
 
@@ -77,7 +77,7 @@ def test_a_controller_that_loops_within_one_instant_fails_its_seed(monkeypatch):
 
 
 def test_a_job_whose_save_was_given_back_to_a_ledger_that_never_saw_it_run_waits_as_a_restore():
-    result = run_seed(9743679, streams=True)
+    result = run_seed(9743679)
     assert not result.promise, result.how
 
 
@@ -85,23 +85,23 @@ def test_a_job_whose_save_was_given_back_to_a_ledger_that_never_saw_it_run_waits
     "seed", [*range(6), 209, 223, 225, 259, 265, 1173, 2309, 2609, 3183, 5053, 5092, 5559]
 )
 def test_nor_in_a_crowded_pool(seed):
-    result = run_seed(seed, crowd=True, streams=True)
+    result = run_seed(seed, crowd=True)
     assert not result.promise, result.how
 
 
 @pytest.mark.parametrize("seed", [2105309, 2106527])
 def test_two_kills_with_a_save_between_them_do_not_fail_a_job_that_met_a_broken_lab(seed):
-    result = run_seed(seed, upkeep=True, damage=True, streams=True)
+    result = run_seed(seed, upkeep=True, damage=True)
     assert not result.promise, result.how
 
 
 def test_jobs_run_on_the_only_sound_host_beside_a_broken_lab():
-    result = run_seed(2105548, upkeep=True, damage=True, streams=True)
+    result = run_seed(2105548, upkeep=True, damage=True)
     assert not result.promise, result.how
 
 
 def test_no_job_is_blamed_on_one_labs_word_while_the_only_other_host_is_unfit():
-    result = run_seed(4000089, upkeep=True, damage=True, streams=True)
+    result = run_seed(4000089, upkeep=True, damage=True)
     assert not result.promise, result.how
 
 
@@ -117,5 +117,5 @@ def test_a_job_whose_next_capture_is_always_waiting_still_leaves_a_closing_lab()
 
 @pytest.mark.parametrize("seed", [2005630, 2006339, 2009267])
 def test_nor_with_a_resumed_end_a_long_run_of_drafts_or_a_thousand_clones(seed):
-    result = run_seed(seed, upkeep=True, damage=True, streams=True)
+    result = run_seed(seed, upkeep=True, damage=True)
     assert not result.promise, result.how

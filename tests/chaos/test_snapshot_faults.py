@@ -15,7 +15,7 @@ from tests.site.test_site_platforms import NEWER, OTHER, drain, labs, saved_in
 @pytest.mark.parametrize("mix", ["upkeep", "damage", "crowd", "networks", "workflows"])
 @pytest.mark.parametrize("seed", range(3))
 def test_the_promises_hold(mix, seed):
-    result = run_seed(seed, streams=True, only_snapshots=True, **{mix: True})
+    result = run_seed(seed, only_snapshots=True, **{mix: True})
     assert not result.promise, result.how
 
 
@@ -27,17 +27,17 @@ def test_the_promises_hold(mix, seed):
         ("damage", 26217),
         ("damage", 26278),
         ("networks", 26301),
-        ("streams", 26442),
+        ("snapshots", 26442),
     ],
 )
 def test_the_promises_hold_on_unlike_hosts(mix, seed):
-    result = run_seed(seed, snapshots=True, **{mix: True})
+    result = run_seed(seed, **{"snapshots": True, mix: True})
     assert not result.promise, result.how
 
 
 @pytest.mark.parametrize("seed", [26837, 26840])
 def test_restores_of_snapshots_get_their_turn_in_a_crowd(seed):
-    result = run_seed(seed, snapshots=True, crowd=True, streams=True)
+    result = run_seed(seed, snapshots=True, crowd=True)
     assert not result.promise, result.how
 
 
@@ -94,16 +94,16 @@ def test_a_small_copy_does_not_keep_a_restore_off_a_host_with_the_disk_for_its_f
 
 
 def test_a_job_that_has_failed_on_every_host_goes_back_to_where_it_failed_least():
-    result = run_seed(420003, crowd=True, snapshots=True, streams=True, dear_writes=True)
+    result = run_seed(420003, crowd=True, snapshots=True, dear_writes=True)
     assert not result.promise, result.how
 
 
 def test_a_restore_that_a_copy_leaves_a_little_short_of_disk_goes_before_a_new_job():
-    result = run_seed(5172, crowd=True, restricted=True, streams=True)
+    result = run_seed(5172, crowd=True, restricted=True)
     assert not result.promise, result.how
 
 
 @pytest.mark.parametrize("seed", [423068, 426073], ids=["the queue", "another campus's like it"])
 def test_a_job_that_resumes_anothers_snapshot_takes_a_freed_slot_before(seed):
-    result = run_seed(seed, crowd=True, snapshots=True, streams=True, dear_writes=True)
+    result = run_seed(seed, crowd=True, snapshots=True, dear_writes=True)
     assert not result.promise, result.how

@@ -79,7 +79,6 @@ async def test_a_push_is_held_to_its_order_and_its_holder_restores_it(pool):  # 
 async def test_a_draft_is_relayed_as_it_arrives_and_written_only_when_it_is_to_be_saved(pool):  # noqa: F811
     site = await pool.controller()
     runner, first, second = [await pool.start(name, site) for name in "abc"]
-    assert first.hello.streams
     await runner.run(QUEUED, SPEC)
     checkpoint = (await proposed(runner, 1)).checkpoint
     for source, target in ((runner, first), (first, second)):

@@ -12,8 +12,6 @@ from tests.chaos.scripted import Pool
 @pytest.mark.parametrize(("seed", "gap"), [(0, 0.2), (3, 2.0), (5, 8.0), (3, 1.0), (4, 1.0)])
 def test_no_queued_job_takes_a_slot_that_a_saved_job_is_about_to_need(seed, gap, servers_too):
     pool = Pool((*grid("north", 3, 2), *grid("south", 3, 2)))
-    for machine in pool.machines.values():
-        machine.agent.streams = True  # so a runner keeps no copy of its own
     saved = [pool.submit() for _ in pool.machines]
     pool.until(lambda: all(pool.status(job).saved_checkpoint for job in saved))
     queued = [pool.submit() for _ in range(4)]
@@ -23,7 +21,6 @@ def test_no_queued_job_takes_a_slot_that_a_saved_job_is_about_to_need(seed, gap,
     for server in servers:
         server.process.kill(silently=True)
     pool.run(20)
-    pool.streaming_share = 1.0
     for server in servers:
         server.start()
     for machine in Random(seed).sample(list(pool.machines.values()), len(pool.machines)):

@@ -32,6 +32,12 @@ def job(pool):
     return job
 
 
+def having(pool, key):
+    """On disk or in memory."""
+    in_memory = [each for each in pool.machines.values() if each.agent and key in each.agent.in_memory]
+    return [*pool.oracle.keepers(key), *in_memory]
+
+
 def neighbour(pool, job):
     runner = pool.runner(job)
     return next(m for m in pool.machines.values() if m.desktop.lab == runner.desktop.lab and m is not runner)
@@ -46,8 +52,8 @@ def test_a_draft_is_not_shown_as_saved_and_only_the_latest_is_kept(pool, job):
     pool.until(lambda: drafts_ahead(pool, job) == 7)
     pool.run(1)
     assert (pool.status(job).saved_checkpoint, pool.status(job).output_bytes) == (saved.number, output)
-    assert neighbour(pool, job) in pool.oracle.keepers((job, record(pool, job).draft))
-    assert not pool.oracle.keepers((job, draft))
+    assert neighbour(pool, job) in having(pool, (job, record(pool, job).draft))
+    assert not having(pool, (job, draft))
     pool.until_saved(job, 600)
     assert neighbour(pool, job) not in pool.holders(job)
     pool.finish(job)
@@ -55,7 +61,6 @@ def test_a_draft_is_not_shown_as_saved_and_only_the_latest_is_kept(pool, job):
 
 
 def test_a_neighbour_keeps_a_saved_draft_as_the_base_of_the_next(pool):
-    pool.streaming_share = 1.0
     for machine in pool.machines.values():
         machine.kill()
         machine.start()
@@ -109,7 +114,7 @@ def test_a_large_draft_is_rescued_to_a_host_that_can_run_it_if_its_holders_are_b
     others = [pool.submit(replace(LONG, safe_every=0)) for _ in range(8)]
     pool.until(lambda: drafts_ahead(pool, job) == 6, 600)
     draft = record(pool, job).draft
-    keepers = pool.oracle.keepers((job, draft)) + pool.holders(job)
+    keepers = [pool.runner(job), *having(pool, (job, draft)), *pool.holders(job)]
     for other in [other for other in others if pool.runner(other) not in keepers]:
         pool.call(lambda core, other=other: core.control.cancel("ada", other))
     pool.run(0.2)
@@ -131,6 +136,7 @@ def test_a_job_that_loses_its_whole_lab_resumes_from_its_last_save(pool, job):
 
 
 def test_a_runner_that_was_only_cut_off_keeps_its_job_though_its_draft_was_saved(pool, job):
+    pool.run(3)  # with no work since the draft, a trial would rightly take over at once
     runner, draft = pool.runner(job), record(pool, job).draft
     pool.cut([runner.node])
     pool.until(lambda: record(pool, job).checkpoint == draft)
@@ -182,12 +188,13 @@ def test_a_neighbour_that_was_replaced_is_told_that_its_draft_is_outlived():
     for ahead in (2, 4):  # the second neighbour never has the saved checkpoint
         pool.until(lambda: drafts_ahead(pool, job) == ahead, 600)  # noqa: B023
         draft = record(pool, job).draft
-        [former] = set(pool.oracle.keepers((job, draft))) - {pool.runner(job)}
+        [former] = set(having(pool, (job, draft))) - {pool.runner(job)}
         for machine in pool.machines.values():
             machine.lend(machine is not former)
     pool.until_saved(job, 600)
     pool.run(1)
-    assert former.agent.core._shares[job].disk.kept == 0
+    share = former.agent.core._shares.get(job)
+    assert not (share and share.disk.kept) and not former.agent.in_memory
 
 
 def test_a_job_whose_draft_is_being_rescued_is_not_said_to_be_running(pool, job):
@@ -204,6 +211,7 @@ def test_a_reclaimed_runner_does_not_wait_for_ever_for_a_draft_that_cannot_get_o
     runner, saved = pool.runner(job), record(pool, job).checkpoint
     lab = {m.node for m in pool.machines.values() if m.desktop.lab == runner.desktop.lab}
     pool.cut(lab, set(pool.machines) - lab)
+    pool.barriers.hides_relays = True
     runner.lend(False)
     pool.until(lambda: len(pool.starts(job)) == 2, 300)
     assert pool.starts(job)[1].origin == saved

@@ -53,8 +53,6 @@ def test_a_controllers_pauses_do_not_prolong_the_wait_for_a_dead_campus():
 
 def test_a_restore_does_not_wait_for_a_revoked_runners_draft():
     pool = Pool(grid("north", 3, 2), least_draft_gain=-1.0, earliest_save=3.0)
-    for machine in pool.machines.values():
-        machine.agent.streams = True
     job = pool.saved_job(replace(LONG, size=64 * MIB, delta_size=32 * MIB), checkpoint_every=None)
     pool.until(
         lambda: pool.status(job).draft_age_seconds is not None and pool.status(job).at_risk_seconds > 100,

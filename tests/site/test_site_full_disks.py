@@ -5,7 +5,7 @@ from dataclasses import replace as replace_desktop
 import pytest
 from msgspec.structs import replace
 
-from drills.chaos.layout import MIB, Desktop, Engine, grid
+from drills.chaos.layout import MIB, Desktop, grid
 from tests.chaos.scripted import LONG, Pool
 from tests.site.test_site_replicas import plans
 from tests.site.test_site_turns import STORES
@@ -65,16 +65,3 @@ def test_a_copy_that_crosses_an_uplink_is_not_given_up_for_a_holder_that_was_ful
     monkeypatch.setattr(pool.holders(job)[0].agent, "has_room_for", lambda *_: False)
     for _ in range(3):
         pool.until_saved(job, 200)
-
-
-def test_no_disk_is_cleared_for_a_snapshot_on_a_host_that_takes_none():
-    old = Desktop("old", "north", "north-o", spare_disk=100 * MIB, engine=Engine.OF_0_4, labels=("old",))
-    pool = Pool((*grid("north", 1, 1), old, *STORES), imitates_snapshots=True)
-    (last := pool.machines[STORES[1].name]).kill()
-    pool.until_state(job := pool.submit(replace(LONG, safe_every=100), labels=("old",)), "running")
-    held = pool.saved_job(replace(LONG, size=100 * MIB), checkpoint="snapshot")
-    pool.call(lambda core: core.control.hold("ada", held))
-    pool.until(lambda: pool.status(job).reason_code == "capture_failed", 300)
-    last.start()
-    pool.run(200)
-    assert pool.machines["old"] in pool.holders(held)

@@ -71,18 +71,6 @@ def test_a_job_that_resumes_a_snapshot_goes_before_a_new_one_that_has_waited_lon
     assert offered == [resuming, new]
 
 
-def test_holders_are_kept_by_the_rule_that_chose_them_once_an_old_runner_has_lost_the_job():
-    pool = pool_of(grid("north", 4, 1))
-    job = north(pool).state.jobs[pool.saved_job()]
-    for host in north(pool).state.fleet.hosts.values():
-        host.address = None  # behind NAT
-    north(pool).state.runner_of(job).own_address = None  # as one of 0.4.0
-    holders, chosen = north(pool)._reconciler._keeper._holders, list(job.save.holders)
-    holders._next_holder = lambda *_: None
-    holders.choose(job, None)
-    assert job.save.holders == chosen
-
-
 def test_a_failed_job_does_not_wait_for_good_for_a_lab_whose_disk_copies_fill():
     small = Desktop("small", "north", "north-b", spare_disk=80 * MIB)
     holder = Desktop("holder", "north", "north-c", architecture="none")
@@ -139,6 +127,7 @@ def test_a_first_save_that_was_never_completed_does_not_keep_its_job_from_the_la
     store = Desktop("store", "north", "north-c", architecture="none")
     pool = Pool((*grid("north", 1, 2), small, store))
     pool.cut(["store"], ["small", "north-a1", "north-a2"])
+    pool.barriers.hides_relays = True
     pool.machines["small"].lend(False)
     pool.run(5)
     jobs = [pool.submit(replace(LONG, size=60 * MIB)) for _ in range(2)]

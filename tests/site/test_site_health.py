@@ -177,6 +177,7 @@ def test_status_names_the_ports_when_labs_cannot_reach_each_other():
     pool = Pool(grid("north", 3, 2))
     for name in "abc":
         pool.cut([f"north-{name}1", f"north-{name}2"], [m for m in pool.machines if m[6] != name])
+    pool.barriers.hides_relays = True
     job = pool.submit()
     pool.until(lambda: "firewall" in pool.status(job).reason)
     assert pool.status(job).reason_code == "peers_unreachable"

@@ -152,15 +152,15 @@ def test_a_wiped_holder_is_not_credited_and_its_copy_is_made_again():
     assert set(pool.holders(job)) <= set(pool.oracle.keepers(key))
 
 
-def test_a_host_that_cannot_be_dialled_runs_and_saves_jobs_but_holds_no_copies():
+def test_a_host_that_cannot_be_dialled_runs_and_saves_jobs_and_holds_copies():
     hidden = Desktop("hidden", "north", "north-z", labels=("hidden",), dialable=False)
     pool = Pool((*grid("north", 3, 1), hidden))
-    assert "cannot dial" in pool.host("hidden").reason
+    assert not pool.host("hidden").reason
     own, other = pool.saved_job(labels=("hidden",)), pool.saved_job()
     assert pool.status(own).host == "hidden"
     pool.holders(other)[0].power_off()
     pool.run(60)
-    assert not [key for key in pool.machines["hidden"].disk.written if key[0] == other]
+    assert pool.machines["hidden"] in pool.holders(other)
 
 
 def test_an_idle_pool_says_nothing_but_its_beats():

@@ -5,7 +5,7 @@ import dataclasses
 import pytest
 from msgspec.structs import replace
 
-from drills.chaos.layout import MIB, PLATFORM, Desktop, Engine, grid
+from drills.chaos.layout import MIB, PLATFORM, Desktop, grid
 from tests.chaos.scripted import LONG, Pool
 from tests.site.test_site_platforms import OTHER, drain, labs, saved_in
 from tidepool.model.fleet import CampusPlan, LabPlan
@@ -13,7 +13,6 @@ from tidepool.model.fleet import CampusPlan, LabPlan
 
 def test_a_drained_job_moves_to_a_host_that_just_fits_it():
     pool = Pool((*grid("north", 3, 1), Desktop("tight", "north", "north-d", spare_disk=80 * MIB)))
-    pool.streaming_share = 1.0
     for machine in pool.machines.values():
         machine.kill()
         machine.start()
@@ -53,10 +52,13 @@ def test_a_first_copy_that_stays_on_its_campus_keeps_no_job_from_starting():
 
 
 @pytest.mark.parametrize("lab", ["north-a", "north-b"])
-def test_a_snapshot_that_only_old_hosts_hold_is_exported_by_a_neighbour_of_either(lab):
-    old = (dataclasses.replace(each, engine=Engine.OF_0_4) for each in grid("north", 2, 1))
-    pool = Pool((*old, Desktop("new", "north", lab)), imitates_snapshots=True)
+def test_a_snapshot_that_only_reclaimed_hosts_hold_is_exported_by_a_neighbour_of_either(lab):
+    stores = [dataclasses.replace(each, slots=0) for each in grid("north", 2, 1)]
+    pool = Pool((*stores, Desktop("new", "north", lab)), imitates_snapshots=True)
     job = pool.saved_job(checkpoint="snapshot")
     pool.until_saved(job)
+    for each in stores:
+        pool.machines[each.name].lend(False)
+    pool.run(1)
     pool.call(lambda core: core.control.cancel("ada", job))
     pool.until_clean(120)

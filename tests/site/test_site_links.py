@@ -21,7 +21,6 @@ COPY_SECONDS = 10.0  # over a lab's link
 def thin_pool(labs, hosts, **tuning):
     plan = CampusPlan("north", labs=tuple(LabPlan(f"north-{lab}", 8 * MIB) for lab in "abcdef"[:labs]))
     pool = Pool(grid("north", labs, hosts), (plan,), **tuning)
-    pool.streaming_share = 1.0
     for machine in pool.machines.values():
         machine.kill()
         machine.start()
@@ -36,7 +35,10 @@ def crowd(pool, count):
 
 def test_both_hops_of_a_save_go_at_once():
     pool = thin_pool(3, 1)
-    pool.finish(pool.saved_job(LARGE, seconds=1.3 * COPY_SECONDS))
+    job = pool.submit(LARGE)
+    pool.until(lambda: any(each.agent.peers.sessions for each in pool.machines.values()))
+    pool.until_saved(job, 1.1 * COPY_SECONDS)
+    pool.finish(job)
 
 
 def test_a_relay_whose_feed_breaks_blames_nobody():
@@ -109,7 +111,6 @@ def test_a_repair_goes_before_saves_that_have_waited_longer():
 def test_a_restore_fetches_from_two_holders_at_once():
     slow = tuple(replace_desktop(each, slots=0, network_rate=4 * MIB) for each in grid("north", 2, 1))
     pool = Pool((*slow, *grid("north", 3, 2)[4:]))
-    pool.streaming_share = 1.0
     for machine in pool.machines.values():
         machine.kill()
         machine.start()

@@ -33,8 +33,6 @@ def test_it_runs_on_while_no_holder_is_there_and_moves_once_it_is_saved():
 
 def test_an_end_that_lost_its_base_is_saved_whole():
     pool = Pool()
-    for machine in pool.machines.values():
-        machine.agent.streams = True
     job = pool.saved_job(replace(LONG, results_seconds=500.0), checkpoint_every=1000.0)
     pool.jobs_linger = False
     pool.until_state(job, "finishing")

@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from drills.chaos import network_faults, worker
+from drills.chaos import worker
 from drills.chaos.layout import MIB, grid
 from drills.chaos.trial import run_seed
 from tests.chaos.scripted import LONG, Pool
@@ -17,7 +17,6 @@ RELAYED, DIRECT = "two hosts met at a relay", "two hosts met directly"
 
 def pool_of(desktops, plans=(), *, nat=False, closed=(), **tuning):
     pool = Pool(desktops, plans, **tuning)
-    network_faults.upgrade(pool)
     pool.barriers.behind_nat = set(pool.layout.campuses) if nat else set()
     pool.barriers.closed = set(closed)
     for controller in pool.controllers.values() if nat else ():  # to say where it listens
@@ -41,7 +40,7 @@ def network(pool, campus="north"):
 
 @pytest.mark.parametrize("seed", range(10))
 def test_the_promises_hold_on_seeded_networks(seed):
-    result = run_seed(seed, streams=True, networks=True)
+    result = run_seed(seed, networks=True)
     assert not result.promise, result.how
 
 
@@ -193,7 +192,7 @@ def test_a_job_is_not_shown_running_on_a_dead_host_while_a_new_controller_awaits
 
 @pytest.mark.parametrize("seed", [36004126, 41000000])
 def test_a_crowded_pool_behind_firewalls_goes_on_saving(seed):
-    result = run_seed(seed, streams=True, crowd=True, networks=True)
+    result = run_seed(seed, crowd=True, networks=True)
     assert not result.promise, result.how
 
 
@@ -211,7 +210,7 @@ def test_drafts_stop_going_by_relay_to_the_runners_own_lab_once_it_is_known_to_b
 
 
 def test_a_job_that_has_moved_to_another_campus_has_its_old_checkpoint_cross_once():
-    result = run_seed(42001211, streams=True, crowd=True, snapshots=True, networks=True)
+    result = run_seed(42001211, crowd=True, snapshots=True, networks=True)
     assert not result.promise, result.how
 
 
@@ -232,4 +231,4 @@ def test_a_controller_that_stands_in_keeps_to_the_budgets_of_its_relay_and_uplin
 
 @pytest.mark.parametrize("seed", [96001065, 96001157])
 def test_crowded_seeds_that_went_round_in_circles_or_left_a_host_idle(seed):
-    assert not run_seed(seed, networks=True, snapshots=True, streams=True, crowd=True).how
+    assert not run_seed(seed, networks=True, snapshots=True, crowd=True).how

@@ -176,7 +176,6 @@ def test_the_budget_for_writes_does_not_add_to_the_delay_of_saves_that_a_link_sl
     def saves(daily_writes):
         hosts = tuple(Desktop(f"h{n}", "north", f"lab{n}", 32, spare_disk=40_000 * MIB) for n in range(4))
         pool = Pool(hosts, (CampusPlan("north", daily_writes=daily_writes),))
-        pool.streaming_share = 1.0
         for machine in pool.machines.values():
             machine.kill()
             machine.start()

@@ -208,17 +208,6 @@ def test_nor_does_it_start_one_that_it_had_prepared():
     assert len(pool.starts(job)) == 1
 
 
-def test_a_snapshot_that_only_hosts_of_0_4_hold_is_exported_by_another():
-    first, *old, last = labs(PLATFORM, PLATFORM, PLATFORM, OTHER)
-    pool = Pool((first, *(dataclasses.replace(each, engine=Engine.OF_0_4) for each in old), last))
-    pool.machines[last.name].kill()
-    job = pool.saved_job(checkpoint="snapshot")
-    pool.runner(job).power_off()
-    pool.machines[last.name].start()
-    pool.call(lambda core: core.control.cancel("ada", job))
-    pool.until(lambda: pool.reached["an ended job's checkpoint was kept"])
-
-
 def test_one_that_fails_on_every_campus_is_held_and_not_passed_to_and_fro():
     pool = Pool((*grid("north", 3, 1), *grid("south", 3, 1)))
     job = pool.saved_job(checkpoint="snapshot")

@@ -11,7 +11,7 @@ from tests.site.test_site_waits import upload
 from tidepool.host.core import events
 from tidepool.host.core.events import DiskUsed
 from tidepool.model.fleet import CampusPlan
-from tidepool.model.host_messages import Ask, News
+from tidepool.model.host_messages import Ask, News, Persist
 from tidepool.model.job import Cause, Outcome, Proposal
 from tidepool.model.spec import Bundle
 
@@ -248,6 +248,7 @@ def test_a_report_that_crosses_the_order_to_give_up_a_copy_makes_its_host_no_hol
     pool, obey = Pool(desktops(2048, 2048, 2048)), Agent.obey
     third = pool.runner(job := pool.saved_job())
     pool.call(lambda core: core.control.hold("ada", job))
+    third.agent.obey(Persist(job, pool.oracle.records[job].checkpoint))
     pool.until(lambda: third in pool.holders(job))
     pool.until_state(pool.submit(replace(LONG, safe_every=0), checkpoint="exit"), "running")
     in_the_way = pool.controllers["north-site"].core._campuses["north"].host(third.node)

@@ -35,7 +35,6 @@ def test_saves_go_on_while_a_copy_comes_home_across_a_thin_uplink():
     north = [Desktop(f"north-{lab}1", "north", f"north-{lab}") for lab in "ab"]
     south = [Desktop(f"south-{lab}1", "south", f"south-{lab}", 0) for lab in "ab"]
     pool = Pool((*north, *south), (CampusPlan("north", uplink=2 * MIB),))
-    pool.streaming_share = 1.0  # so that a runner holds only its delta
     *others, near = (pool.machines[each.name] for each in (*south, *north))
     for machine in (*others, near):
         machine.kill()

@@ -23,7 +23,6 @@ def campus_of(pool):
 def test_a_job_that_is_held_and_released_at_once_runs_again(gap):
     """Its old runner has its checkpoint in memory, and is chosen to hold it on disk."""
     pool = Pool(grid("north", 3, 1))
-    pool.streaming_share = 1.0
     for machine in pool.machines.values():
         machine.kill()
         machine.start()

@@ -5,7 +5,7 @@ import itertools
 from collections import Counter
 
 import pytest
-from msgspec.structs import replace
+from msgspec.structs import force_setattr, replace
 
 from drills.chaos.layout import MIB, grid
 from drills.chaos.program import Program
@@ -97,6 +97,7 @@ def test_a_new_controller_counts_the_asked_interval_from_the_last_save():
 @pytest.mark.parametrize("mishap", ["a new controller", "both ends paused"])
 def test_a_transfer_for_which_no_link_is_booked_any_more_is_stopped(mishap):
     pool = thin_pool(3, 2, 4 * MIB)
+    force_setattr(pool.layout.tuning, "relays", False)  # so that the second hop goes by itself
     job, controller = pool.submit(HEAVY), pool.controllers["north-site"]
 
     def moving():

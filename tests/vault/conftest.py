@@ -28,7 +28,7 @@ from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.fleet import HostInfo, HostState, Offer, Room
 from tidepool.model.job import Cause, Ending, Head, Outcome, Output, Stream
 from tidepool.model.site_messages import Change, Claim, Directory, End, FromCampus, Load, SiteHello, ToCampus
-from tidepool.model.spec import GIB, JobSpec, Resources
+from tidepool.model.spec import CHECKPOINT, GIB, SNAPSHOTS, JobSpec, Resources
 from tidepool.model.views import Member, Role, SubmitRequest, UserRequest
 from tidepool.net import ping
 from tidepool.net.acceptor import Listener
@@ -92,7 +92,7 @@ class Vaults:
         orders = [message for batch in self.core.drain() for _, message in batch.messages]
         self._generation = [order.generation for order in orders if isinstance(order, ToCampus)][-1]
         size = Resources(64 * GIB, 64 * GIB, 64)
-        offer, room = Offer(9, size, "x86_64"), Room(9, size)
+        offer, room = Offer(9, size, "x86_64", features=(CHECKPOINT, SNAPSHOTS)), Room(9, size)
         lines = tuple(
             HostInfo(host, CAMPUS, "lab", HostState.READY, offer=offer, room=room) for host in HOSTS
         )

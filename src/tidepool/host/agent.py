@@ -157,7 +157,6 @@ class Agent:
             offer=replace(
                 hello.offer, can_inspect=True, features=(*offered_features(), *hello.offer.features)
             ),
-            streams=True,
             advertise=self.advertise,
         )
 

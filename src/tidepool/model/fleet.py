@@ -9,7 +9,7 @@ from tidepool.model.flavours import Flavour
 from tidepool.model.ids import Address, CampusName, HostName, JobId, LabName, RunId
 from tidepool.model.job import JobRecord
 from tidepool.model.platforms import Platform
-from tidepool.model.spec import CHECKPOINT, SNAPSHOTS, JobSpec, Resources
+from tidepool.model.spec import SNAPSHOTS, JobSpec, Resources
 
 GBIT = 125_000_000
 ALLOW_UNSAFE = "It takes no jobs unless the fleet file has unsafe_hosts = true for its lab or campus."
@@ -126,19 +126,15 @@ class Offer(Struct, frozen=True):
     # The newer fields of a spec that it can read.
     features: tuple[str, ...] = ()
     machine_cores: int = 0  # lent or not, or 0 if that is not known
-    platform: Platform | None = None  # None from a host of 0.4.0
+    platform: Platform | None = None  # None until it has proved its snapshots
     unsafe: str = ""  # why harm to a job could go unseen there, and the remedy
-    version: str = ""  # of its agent; empty if that or its controller is 0.4.0
+    version: str = ""  # of its agent; empty in a row that 0.4.0 stored
     can_inspect: bool = False  # it and its controller both know `Inspect`
     is_diskless: bool = False  # its folder is in memory, so its copies never count as saved
 
     @property
     def snapshot_platform(self) -> Platform | None:
         return self.platform if SNAPSHOTS in self.features else None
-
-    @property
-    def predates_snapshots(self) -> bool:
-        return CHECKPOINT not in self.features
 
     def lacks(self, saved: Platform | None) -> str:
         """What the host would need to resume a checkpoint that is bound to that. Empty if it can."""
@@ -147,18 +143,13 @@ class Offer(Struct, frozen=True):
         own = self.snapshot_platform
         return own.lacks(saved) if own else "a working snapshot engine"
 
-    def has(self, features: tuple[str, ...]) -> bool:
-        """A host of 0.4.0 runs a job that leaves out `checkpoint` as it always has, until it is upgraded."""
-        waived = SNAPSHOTS if self.predates_snapshots else None
-        return all(feature in self.features or feature == waived for feature in features)
-
     def can_run(self, job: Requirements) -> bool:
         return (
             job.architecture == self.architecture
             and job.runtime in self.runtimes
             and (job.flavour is None or job.flavour in self.flavours)
             and all(label in self.labels for label in job.labels)
-            and self.has(job.features)
+            and all(feature in self.features for feature in job.features)
         )
 
     def suits(self, spec: JobSpec) -> bool:

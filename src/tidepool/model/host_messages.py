@@ -61,7 +61,7 @@ class InstanceReport(Struct, frozen=True):
     is_declined: bool = False  # `trouble` names something that the job holds, and a snapshot cannot
     is_restoring: bool = False  # its processes are still being made from a snapshot
     stopped_seconds: float = 0.0  # since `ran_seconds` came to a stand
-    cramped_captures: int = 0  # snapshots that found no room. A host of 0.5.0 counts none.
+    cramped_captures: int = 0  # snapshots that found no room
     awaited: str = ""  # names the processes that have outlived its command
     grown: Resources | None = None  # what its host has raised its limits to, until its record has that
     stays_stopped: bool = False  # at a limit, until it is saved or its record says that it has no holders
@@ -82,12 +82,8 @@ class Holding(Message, frozen=True):
     in_memory: tuple[Checkpoint, ...] = ()
     lost_save: CommittedSave | None = None  # of one of `copies`, if a recovered ledger has only earlier ones
     disk: int = 0  # that `copies` take
-    largest: int = 0  # the disk that one of them would take alone. A host of 0.4.0 does not say.
-    recall: str | None = None  # the latest `Ask.recall` that it has obeyed. None from a host of 0.5.0.
-
-    @property
-    def disk_for_one(self) -> int:
-        return self.largest or self.disk
+    largest: int = 0  # the disk that one of them would take alone
+    recall: str | None = None  # the latest `Ask.recall` that it has obeyed
 
 
 class Vitals(Message, frozen=True):
@@ -124,11 +120,8 @@ class Hello(Message, frozen=True):
     stamp: Stamp | None  # the highest that it has seen
     transfers: tuple[tuple[JobId, str], ...] = ()  # under way, by job and id
     advertise: Address | None = None  # where peers reach it instead
-    streams: bool = False  # it understands `Persist` and `Transfer.in_memory`, and sends while it receives
     brokers: tuple[Address, ...] = ()  # for a controller that was off while they were replaced
-    own_address: Address | None = (
-        None  # on its side of any NAT. A host of 0.4.0 has none, and no `Rendezvous`.
-    )
+    own_address: Address | None = None  # on its side of any NAT
     ends: dict[JobId, int] = {}  # the epochs in which it has lately seen saved jobs end
 
 
@@ -313,7 +306,7 @@ class Transfer(Message, frozen=True):
     wanted_rate: int = (
         0  # another campus that has slowed it books up to this, but sends no faster than `rate`
     )
-    rendezvous: Rendezvous | None = None  # None if either end, or the controller, is of 0.4.0
+    rendezvous: Rendezvous | None = None  # a host refuses an order that has none
 
 
 class Persist(Message, frozen=True):

@@ -227,7 +227,7 @@ class Proposal(Struct, frozen=True):
     pause_seconds: float
     ran_seconds: float  # of this instance, at the safe point
     end: Outcome | None = None  # set if the job has ended and only its results remain to be uploaded
-    cost: SaveCost | None = None  # None from a host of 0.3.0, which measures only the pause
+    cost: SaveCost | None = None  # None if only the pause was measured
     # The runner holds only what has changed since this checkpoint, so it can serve only a host that has it,
     # or a later draft. None if it holds everything.
     base: Checkpoint | None = None
@@ -236,7 +236,7 @@ class Proposal(Struct, frozen=True):
     must_be_saved: bool = False  # its runner waits for that, so a draft will not do
     platform: Platform | None = None  # that a snapshot is bound to; None for a checkpoint of files
     use: ResourceUse | None = None
-    step_size: int = 0  # on the wire, for a host that has the capture before it. Hosts of 0.4.0 do not say.
+    step_size: int = 0  # on the wire, for a host that has the capture before it.
 
 
 class Ending(Struct, frozen=True):

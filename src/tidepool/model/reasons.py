@@ -80,7 +80,7 @@ class HostReason(StrEnum):
         return _WORDS[self]
 
 
-# A node of 0.4.0 sends only these, and matches on them, so they cannot change yet.
+# Rows that 0.4.0 stored have only these words, and no code.
 _WORDS = {
     HostReason.SHUTTING_DOWN: "the host's agent is shutting down",
     HostReason.REACHES_NO_BROKER: "It cannot reach any broker. "
@@ -91,7 +91,7 @@ _WORDS = {
 
 
 def host_reason(code: str, words: str) -> str:
-    """The code that a node sent, or that one of 0.4.0 would have."""
+    """The code of a host's stored row, or the one that its words stand for."""
     if code or not words:
         return code
     return next((each for each, its in _WORDS.items() if words.startswith(its)), "")

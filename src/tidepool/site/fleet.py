@@ -101,7 +101,6 @@ class Host:
         self.address: Address | None = None
         self.own_address: Address | None = None
         self.offer: Offer | None = None
-        self.streams = False  # see `Hello.streams`. Only this campus's own hosts say so.
         self.wear: Link | None = None  # its owner's limit on writes, which stretches intervals as a link does
         self.disk = Link(name, 0.0)  # likewise, the pool's own budget for writes. Pacing sets it.
         self.copies = Link(name, 0.0)  # its weight is the bytes a second of whole copies that it can expect

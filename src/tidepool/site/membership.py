@@ -6,12 +6,10 @@ from tidepool.model.fleet import ALLOW_UNSAFE, HostInfo, HostState
 from tidepool.model.host_messages import Hello, Holding, Vitals
 from tidepool.model.ids import Address, JobId
 from tidepool.model.job import Cause
-from tidepool.model.reasons import HostReason, host_reason
+from tidepool.model.reasons import HostReason
 from tidepool.site.fleet import NO_ROOM, Host
 from tidepool.site.services.pacing import Pacer
 from tidepool.site.state import CampusState
-
-CANNOT_BE_DIALLED = "Peers cannot dial it, so it runs jobs but holds no copies. Upgrade it."
 
 
 class Membership:
@@ -50,7 +48,7 @@ class Membership:
             host.ready_for, host.cleared_for = info.ready_for, info.cleared_for
             state.mark_watchers(host)
         host.dead = info.state is HostState.AWAY
-        self._set_state(host, info.state, info.reason, host_reason(info.reason_code, info.reason))
+        self._set_state(host, info.state, info.reason, info.reason_code)
 
     def joined(self, host: Host, hello: Hello, address: Address) -> None:
         state = self._state
@@ -62,7 +60,7 @@ class Membership:
         host.run, host.dead = hello.run, False
         state.fleet.take_offer(host, hello.offer)
         host.address = None if host in self._undialable else address
-        host.streams, host.own_address = hello.streams, hello.own_address
+        host.own_address = hello.own_address
         self._vitals[host] = hello.vitals
         self.heard_again(host)
 
@@ -154,7 +152,7 @@ class Membership:
         host.damaged, host.damage, host.written = vitals.damaged, vitals.damage[:200], vitals.written
         host.errors = vitals.errors
         host.unfit_since = inf if vitals.fit else min(host.unfit_since, self._state.clock.now)
-        code = host_reason(vitals.reason_code, vitals.reason)
+        code = vitals.reason_code
         if not vitals.fit:
             self._set_state(host, HostState.BENCHED, vitals.reason, code)
         elif not vitals.lending:
@@ -167,9 +165,7 @@ class Membership:
         elif benched := self._state.health.quarantine_reason(host):
             self._set_state(host, HostState.BENCHED, *benched)
         else:
-            self._set_state(
-                host, HostState.READY, "" if host.address or host.own_address else CANNOT_BE_DIALLED
-            )
+            self._set_state(host, HostState.READY, "")
 
     def _set_state(self, host: Host, new: HostState, reason: str, code: str = "") -> None:
         state = self._state

@@ -81,7 +81,7 @@ def _draft(state: CampusState, job: Job, capture: Capture, peer: Host) -> Wanted
     saved, are_dear = job.record.checkpoint, writes_are_dear(state)
     # A large first copy may go to the peer's disk, so that later drafts need memory only for their changes.
     is_first = saved is not None and job.size > SMALL_DRAFTS_BYTES and not job.is_followed_by(peer, saved)
-    medium = Medium.MEMORY if peer.streams and (are_dear or not is_first) else Medium.DISK
+    medium = Medium.MEMORY if peer.local and (are_dear or not is_first) else Medium.DISK
     # A large draft would otherwise wait behind every small one, however old its job's work.
     is_overdue = state.clock.reached(job.unprotected_since + 2 * job.pace.draft_interval)
     priority = Priority.FIRST_SAVE if is_overdue and saved and are_dear else Priority.SAVE

@@ -23,9 +23,7 @@ class Surplus:
         self._tokens = Tokens(state.random, state.clock.now, state.fleet.campus)
 
     def shed(self, job: Job, surplus: list[Wanted]) -> None:
-        """A host of 0.5.0 keeps its copy, since an order to it could not be recalled."""
         state = self._state
-        surplus = [each for each in surplus if each.host.holdings[job.id].recall is not None]
         if not (surplus and state.clock.reached(job.shed_at + state.tuning.recheck_seconds)):
             return
         job.shed_at, job.recall = state.clock.now, ""
@@ -44,9 +42,7 @@ class Surplus:
         if host.name in job.record.holders:
             return False
         answer = host.holdings[job.id].recall
-        may_be_told = job.shedding.get(host) == checkpoint or (
-            job.inherited == checkpoint and answer is not None
-        )
+        may_be_told = checkpoint in (job.shedding.get(host), job.inherited)
         return may_be_told and not (answer and answer == job.recall)
 
     def recall(self, job: Job, host: Host) -> None:

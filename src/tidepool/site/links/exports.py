@@ -109,7 +109,7 @@ class Exports:
         return bool(others)
 
     def _able(self, job: Job, checkpoint: Checkpoint) -> list[Host]:
-        able = [host for host in self._state.holders(job, checkpoint) if job.could_export(host)]
+        able = [host for host in self._state.holders(job, checkpoint) if host.state.is_lent]
         return [host for host in able if job.may_export(host)] or [h for h in able if h.cut_off_since == inf]
 
     def _begin(self, job: Job, effort: _Effort, wanted: WantedExport, checkpoint: Checkpoint) -> None:
@@ -130,7 +130,7 @@ class Exports:
         elif awaited := self._awaited(job, checkpoint):
             state.clock.reached(state.clock.now + 10 * self._state.tuning.retry_seconds)
             names = ", ".join(sorted(host.name for host in awaited))
-            trouble = f"It waits for one of these hosts to return, or to be lent or upgraded: {names}."[:500]
+            trouble = f"It waits for one of these hosts to return, or to be lent: {names}."[:500]
             if trouble != wanted.trouble and all(h.has_told_of(job.id) for h in awaited if h.in_touch):
                 self._say(job, Exported(trouble=trouble))
         else:

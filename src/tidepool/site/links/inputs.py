@@ -32,11 +32,6 @@ BUNDLES_REMEMBERED = 1000
 MOST_SLOW_SHARERS = 3
 
 
-def can_share(sharer: Host, guest: Host) -> bool:
-    """With a host of 0.4.0, the guest must dial."""
-    return sharer.in_touch and bool(sharer.address or (sharer.own_address and guest.own_address))
-
-
 class Inputs:
     def __init__(self, state: CampusState) -> None:
         self._state = state
@@ -46,7 +41,7 @@ class Inputs:
         self._fetchers: dict[Digest, Job] = {}
         self._followers: dict[Digest, dict[Job, None]] = {}
         self._sharers: dict[Job, Host | None] = {}
-        self._ways: dict[Job, tuple[Way, Rendezvous | None]] = {}  # from those
+        self._ways: dict[Job, tuple[Way, Rendezvous]] = {}  # from those
         self._lacking: dict[Job, list[Bundle]] = {}  # largest first: that one decides where all come from
 
     def prepare(self, job: Job, host: Host) -> Prepare | None:
@@ -183,7 +178,7 @@ class Inputs:
 
     def _beats_vault(self, job: Job, peer: Host, host: Host) -> bool:
         """Not by way of a relay, if the campus has a vault that is as near."""
-        return can_share(peer, host) and not (self._state.fleet.has_broker and self._relay(job, peer, host))
+        return peer.in_touch and not (self._state.fleet.has_broker and self._relay(job, peer, host))
 
     def _relay(self, job: Job, peer: Host, host: Host) -> bool:
         return self._state.reach.way(peer, host, job.spec.campuses).relay is not None

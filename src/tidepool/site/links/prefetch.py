@@ -16,7 +16,7 @@ from tidepool.model.spec import Bundle
 from tidepool.policy.bandwidth import Flow, Priority
 from tidepool.site.fleet import Host
 from tidepool.site.job import Job
-from tidepool.site.links.inputs import Inputs, can_share
+from tidepool.site.links.inputs import Inputs
 from tidepool.site.services.reach import Way
 from tidepool.site.state import CampusState
 
@@ -29,7 +29,7 @@ class _Delivery:
     bundles: list[Bundle]
     flow: Flow
     way: Way
-    rendezvous: Rendezvous | None
+    rendezvous: Rendezvous
     give_up_at: float | None = None  # once it has been ordered
 
 
@@ -95,7 +95,7 @@ class Prefetch:
         for holder in self._state.holders(job, saved.checkpoint):
             could_resume = holder is not runner and job.could_run_on(holder)
             lacking = [each for each in large if not self._inputs.has(holder, each.digest)]
-            if holder.local and could_resume and lacking and can_share(runner, holder):
+            if holder.local and could_resume and lacking and runner.in_touch:
                 size = sum(each.size for each in lacking)
                 now, granted = self._state.clock.now, partial(self._state.mark, job)
                 reach = self._state.reach

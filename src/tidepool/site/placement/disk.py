@@ -8,7 +8,6 @@ from tidepool.model.job import Proposal
 from tidepool.model.spec import Resources
 from tidepool.site.fleet import Host
 from tidepool.site.job import Job
-from tidepool.site.services.reach import can_connect
 from tidepool.site.state import CampusState
 
 
@@ -30,7 +29,7 @@ def is_short_of_disk(job: Job, state: CampusState) -> bool:
 
 def lacks_disk_to_capture(job: Job, runner: Host) -> bool:
     """Its snapshots fail, and its host has set aside for them all the disk that copies leave."""
-    if runner.room.free.disk or runner.offer is None or runner.offer.predates_snapshots:
+    if runner.room.free.disk or runner.offer is None:
         return False
     instance = job.instance_on(runner)
     return bool(instance and instance.trouble and not instance.is_declined and job.spec.snapshots)
@@ -82,13 +81,12 @@ def _copy_bytes(job: Job, host: Host, holders: Sequence[Host]) -> int:
     """`job.size` is compressed, and a copy is not."""
     if host in holders:
         return host.holdings[job.id].disk or job.size
-    return (min(each.holdings[job.id].disk_for_one for each in holders) or job.size) if holders else 0
+    return (min(each.holdings[job.id].largest for each in holders) or job.size) if holders else 0
 
 
 def can_fetch(job: Job, host: Host, holders: Sequence[Host], freed_disk: int = 0) -> bool:
     """Whether the host has the job's checkpoint, or can get it and still has the disk to run the job."""
     if not holders or host in holders:
         return True
-    in_reach = any(can_connect(holder, host) for holder in holders)
     has_room = host.unbooked.free.disk + freed_disk >= disk_to_restore(job, host, holders)
-    return in_reach and (has_room or host.has_base(job.id))
+    return has_room or host.has_base(job.id)

@@ -60,14 +60,6 @@ def _uplink_allows(state: CampusState, job: Job) -> bool:
     return max(first_copy_seconds, interval) <= max(job.pace.interval, tuning.recheck_seconds)
 
 
-def is_in_reach(holder: Host, runner: Host | None) -> bool:
-    """A runner of 0.4.0 needs holders that can be dialled."""
-    return bool(
-        holder.address
-        or (holder.own_address and (runner is None or runner.own_address or not runner.in_touch))
-    )
-
-
 def takes_copy(state: CampusState, job: Job, host: Host, runner: Host | None) -> bool:
     return takes_copy_slowly(state, job, host, runner) and not state.speeds.holds_up(job, host, runner)
 
@@ -81,7 +73,6 @@ def could_hold(state: CampusState, job: Job, host: Host, runner: Host | None) ->
         host.takes_more
         and host.keeps_copies
         and job.may_use(host)
-        and is_in_reach(host, runner)
         and host is not runner
         and (host.has_base(job.id) or min(disk_for(job, host, state), host.writes_left) >= job.stored_size)
         and not state.health.avoids(job, host)

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from tidepool.model.fleet import disk_lent_to_mounts, least_room
 from tidepool.model.host_messages import Discard, InstanceReport, Phase, Prepare
 from tidepool.model.job import Cause, Outcome
-from tidepool.model.reasons import HostReason, Reason, host_reason
+from tidepool.model.reasons import HostReason, Reason
 from tidepool.model.site_messages import Hold
 from tidepool.model.units import counted, format_size
 from tidepool.policy.bandwidth import Priority
@@ -135,7 +135,7 @@ class Candidates:
         """A candidate or an instance came to nothing on that host. A job that can run nowhere is held."""
         health = self._state.health
         health.failed(job, host, instance, outcome)
-        code = host_reason(outcome.detail_code, outcome.detail)
+        code = outcome.detail_code
         if outcome.cause is Cause.LOST and code == HostReason.LENT_DISK_IS_FULL:
             job.run.outgrew, job.run.needs_all_its_disk = instance.origin, True
             lent = host.offer.total.disk if host.offer else 0

@@ -216,9 +216,7 @@ def _firewalled(unreachable: dict[Host, Host]) -> Why:
         f"at {host.address or host.own_address}"
         for host, peer in list(unreachable.items())[:2]
     )
-    remedy = (
-        "Nor does a relay join them. See that both are upgraded, and that no firewall hides a controller."
-    )
+    remedy = "Nor does a relay join them. See that no firewall hides a controller."
     return Reason.PEERS_UNREACHABLE, f"{_AT_RISK}: {tries}. {remedy}"
 
 

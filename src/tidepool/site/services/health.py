@@ -585,7 +585,7 @@ class Health:
         record = job.record
         holdings = (self._fleet.hosts[name].holdings.get(job.id) for name in record.holders)
         copy = min(
-            (each.disk_for_one for each in holdings if each and each.disk),
+            (each.largest for each in holdings if each and each.disk),
             default=record.saved.size if record.saved else 0,
         )
         for host in self._fleet.hosts.values():

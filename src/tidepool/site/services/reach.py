@@ -113,10 +113,7 @@ class Reach:
     def path(self, source: Host, target: Host) -> list[Link]:
         return self.links(self.way(source, target, ()))
 
-    def rendezvous(self, way: Way) -> Rendezvous | None:
-        """A new one. None if either host is of 0.4.0."""
-        if not (way.source.own_address and way.target.own_address):
-            return None
+    def rendezvous(self, way: Way) -> Rendezvous:
         if way.relay is None and self._is_doubted(way.source, way.target):
             self._tried_at[_places(way.source, way.target)[-1]] = self._clock.now
         return Rendezvous(self._tokens.new(), way.relay.address if way.relay else None)
@@ -189,8 +186,6 @@ class Reach:
     def _relays_for(self, way: Way) -> list[Relay]:
         """Only a controller that passes the order to one of the two can grant it. Our own comes first."""
         source, target = way.source, way.target
-        if not (source.own_address and target.own_address):
-            return []
         if source.lab.campus == target.lab.campus:
             own = self._relays.get(source.lab.campus)
             return [own] if own and allows(way.campuses, own.campus) else []
@@ -214,11 +209,6 @@ class Reach:
         if from_afar:
             return host.address is None or self.is_behind_nat.get(campus, False)
         return host.address is None and campus in self._relays and self._relays[campus].campus == campus
-
-
-def can_connect(one: Host, other: Host) -> bool:
-    """A host of 0.4.0 uses no relay, and dials only an address that a controller could dial."""
-    return bool((one.own_address and other.own_address) or one.address or other.address)
 
 
 def _places(one: Host, other: Host) -> list[_Pair]:

@@ -77,7 +77,7 @@ def _why_unsuited(demand: Demand, offers: Collection[Offer]) -> str:
     if demand.flavour and not any(demand.flavour in offer.flavours for offer in offers):
         return f"no host has virtual machines of the flavour {demand.flavour}"
     for feature in demand.features:
-        if not any(offer.has((feature,)) for offer in offers):
+        if not any(feature in offer.features for offer in offers):
             if feature == SNAPSHOTS:
                 return 'no host can take snapshots. Run `tidepool doctor` on one, or set checkpoint = "exit"'
             return f"no host, with its site controller, is of a release that knows `{feature}`"

@@ -19,7 +19,7 @@ from tidepool.broker.core.settings import Clock
 from tidepool.model.ids import HostName, JobId, task_of
 from tidepool.model.job import CUT_SHORT, FINAL_STATES, JobRecord, JobState, ResourceUse
 from tidepool.model.reasons import Reason
-from tidepool.model.spec import EXIT, FILES, JobSpec, Resources
+from tidepool.model.spec import FILES, JobSpec, Resources
 from tidepool.model.units import format_duration
 from tidepool.model.views import HolderView, InstanceView, JobView, Source
 
@@ -192,9 +192,6 @@ class Viewer:
         )
 
     def _with_runner(self, view: JobView, record: JobRecord, runner: InstanceView, spec: JobSpec) -> JobView:
-        offer = self._directory.lines[runner.host].offer
-        if is_on_old_host := bool(spec.snapshots and offer and offer.predates_snapshots):
-            view = replace(view, checkpoint=EXIT)
         if record.lost_at is None:
             view = replace(view, host=runner.host, lab=runner.lab)
         if spec.resume_end or (record.saved and record.saved.end):
@@ -209,8 +206,6 @@ class Viewer:
         warning = f"nothing is saved{since}, so {format_duration(ceil(at_risk))} of work is at risk"
         if sum(len(campus.labs) for campus in self._directory.campuses.values()) < 2:
             warning += ": a checkpoint needs holders in two labs, and the pool has only one"
-        elif is_on_old_host:
-            warning += f": until {runner.host} is upgraded, it saves a job only at safe points"
         elif not view.reason and (way := way_to_save(spec, at_risk)):
             warning += f". {way}"
         if not view.reason:
