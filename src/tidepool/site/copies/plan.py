@@ -92,7 +92,7 @@ def _holders_of_capture(state: CampusState, job: Job, capture: Capture, runner: 
     """A holder that has the base goes first, and passes the capture to one that has not."""
     holders, urgency = job.save.holders, _need_of_save(state, job, runner)
     for host in sorted(holders, key=lambda h: (not has_base(job, capture, h), h is not job.pace.drafts_to)):
-        need = min(urgency, Priority.FIRST_SAVE) if _awaits_whole(state, job, capture, host) else urgency
+        need = min(urgency, Priority.FIRST_SAVE) if _awaits_whole(state, job, host) else urgency
         if len(holders) < HOLDERS and need is Priority.FIRST_SAVE:
             need = Priority.SAVE  # or each futile capture would overtake saves that can be made
         yield Wanted(Role.HOLDER, capture.proposal.checkpoint, host, Medium.DISK, need)
@@ -111,15 +111,12 @@ def _need_of_save(state: CampusState, job: Job, runner: Host) -> Priority:
     return Priority.FIRST_SAVE if is_overdue or job.run.move_after is not None else Priority.SAVE
 
 
-def _awaits_whole(state: CampusState, job: Job, capture: Capture, holder: Host) -> bool:
-    """Intervals allow for deltas alone. Behind those, a whole copy would get little but its floor."""
-    since, proposal = job.save.wanted_since, capture.proposal
-    return (
-        proposal.size > 2 * proposal.delta_size
-        and not job.is_followed_by(holder, job.record.checkpoint)
-        and since is not None
-        and state.clock.reached(since + state.tuning.recheck_seconds)
-    )
+def _awaits_whole(state: CampusState, job: Job, holder: Host) -> bool:
+    """Behind other jobs' deltas, a new holder's whole copy would get little but its floor."""
+    since = job.save.wanted_since
+    if since is None or job.is_followed_by(holder, job.record.checkpoint):
+        return False
+    return state.clock.reached(since + state.tuning.recheck_seconds)
 
 
 def _need_of_repair(state: CampusState, job: Job, holders: list[Host]) -> Priority:
