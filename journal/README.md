@@ -64,6 +64,7 @@ These are records of their time. [The manual](../README.md#the-manual) describes
 | | [two-levels](two-levels.md), [drafts-on-the-peer](drafts-on-the-peer.md), [class-changes](class-changes.md) | Copies within a lab: drafts, and neighbours before a rush |
 | | [control-plane-scale](control-plane-scale.md) | 20,000 hosts and a million jobs |
 | | [controller](controller.md) | The controller's states and services |
+| | [plan-of-copies](plan-of-copies.md) | One plan of wanted copies, one table of a save's transitions, and only today's hosts |
 | | [one-queue](one-queue.md), [power-offs](power-offs.md), [rules](rules.md) | Full pools, replicas, correlated losses, and what each scheduling rule gains |
 | | [memory-in-snapshots](memory-in-snapshots.md), [snapshots-against-files](snapshots-against-files.md) | A job's memory as page deltas, and what that costs against saving itself |
 | | [placing-snapshots](placing-snapshots.md), [snapshots-under-faults](snapshots-under-faults.md) | Where a job runs and is held, when it can resume only on like hosts |

@@ -69,3 +69,7 @@ Another 10,000 on one commit were meant to run, with the same options. A seed ta
 | 146010611 | [8302](8302-unfinished-first-saves-block-a-host.md). It passes with that fix. |
 | 146020131, 146020853 | A save waited for a new holder's whole copy, on a full link. Open. |
 | 146021421, 146021559 | A restore of 96 MiB waited behind another for a thin uplink. Open. |
+
+## With today's agents
+
+Crowded seed 2609 then failed in this way too. A new holder's whole copy is now hastened whatever the job's delta, and it passes ([plan-of-copies](../plan-of-copies.md#only-todays-hosts)). 98002603 and 99000225 still fail.

@@ -8,7 +8,7 @@ from tests.chaos.scripted import LONG, Pool
 
 
 def ask_to_move(pool, job):
-    pool.runner(job).agent.core._capacity.instances[job].move_into_memory(MIB)
+    pool.runner(job).agent.core._capacity.instances[job].move.into_memory(MIB)
 
 
 def test_it_runs_on_while_no_holder_is_there_and_moves_once_it_is_saved():

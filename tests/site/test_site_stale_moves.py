@@ -24,7 +24,7 @@ def test_a_move_into_memory_does_not_set_out_from_before_an_outage():
     (broker,) = pool.brokers.values()
     broker.process.kill()
     pool.run(20)
-    instance.move_into_memory(MIB)
+    instance.move.into_memory(MIB)
     pool.run(80)
     pool.starts(job)[0].mishap = "it may now be moved"
     broker.start()
