@@ -58,7 +58,6 @@ def main(
     if not (command := shutil.which(tidepool)):
         raise click.ClickException(f"There is no command {tidepool}.")
     plan = Plan(os.path.abspath(command), saves, restore)
-    signal.signal(signal.SIGTERM, signal.default_int_handler)  # so that the folders are removed
     if inside:
         _measure(names[0], inside, plan)
         return
@@ -117,6 +116,7 @@ def _run_apart(
                     cwd=CHECKOUT,
                     env=os.environ | {"TMPDIR": folder},
                     stdout=subprocess.PIPE,
+                    start_new_session=True,
                 )
                 try:
                     found[name] |= json.loads((await child.communicate())[0] or "{}")
@@ -130,14 +130,18 @@ def _run_apart(
 
     async def run_all() -> None:
         turns = asyncio.Semaphore(at_once)
-        async with asyncio.TaskGroup() as tasks:
-            for name, side in parts:
-                tasks.create_task(run(name, side, turns))
+        tasks = [asyncio.create_task(run(name, side, turns)) for name, side in parts]
+        for number in (signal.SIGINT, signal.SIGTERM):  # what has been measured is still shown
+            asyncio.get_running_loop().add_signal_handler(
+                number, lambda: [task.cancel() for task in tasks if not task.cancelling()]
+            )
+        for (name, side), error in zip(
+            parts, await asyncio.gather(*tasks, return_exceptions=True), strict=True
+        ):
+            if error:
+                failed.append(f"{name} ({side}, {error!r})")
 
-    try:
-        asyncio.run(run_all())
-    except KeyboardInterrupt:
-        failed.append("all that was interrupted")
+    asyncio.run(run_all())
     return found, failed
 
 

@@ -8,7 +8,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from drills.bench import slowdown
-from drills.bench.gauges import require, wait_until
+from drills.bench.gauges import require, timed, wait_until
 from drills.bench.real_programs.pages import Pages
 from drills.bench.real_programs.pool import GB, Figures, Job
 from drills.bench.real_programs.programs import OUTSIDE, Program, compiled
@@ -89,8 +89,10 @@ def measure_shape(shape: Shape, plan: Plan, figures: Figures) -> None:
     roofline, room = Roofline(), max(4096, 3 * shape.size // 2 // MIB)
     flags: list[str | Path] = ["-i", compiled("shape"), "--memory", f"{room}MiB", "--disk", "8GB"]
     job = Job(plan.tidepool, f"exec ./shape {' '.join(map(str, shape))}", flags, lent=f"{3 * room}MiB")
-    job.wait_for_steps(1)
-    job.save()
+    filling, _ = timed(lambda: job.wait_for_steps(1))
+    job.wait_for_first_save()
+    if filling > 15:  # that save, which is due at 20 s, may have come before the job had its shape
+        job.save()
     for _ in range(plan.saves):
         with (job.work / "cold").open("rb") as cold:
             os.fsync(cold)
