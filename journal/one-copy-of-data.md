@@ -1,20 +1,25 @@
-# One user's jobs share a host's copy of large data
+# One copy of large data on a host: missed on ext4, for the sake of locks
 
-**The problem.** Four jobs with the same 1 GB of `data` took 4.3 GB on one host, and started 5 s apart. Each had its own folder so that they would [share no locks](bugs/4304-jobs-share-locks.md), and the packed parts stayed beside those.
+**The problem.** Four jobs with the same 1 GB of `data` took 4.3 GB on one host, and started 5 s apart. Each has its own folder so that they [share no locks](bugs/4304-jobs-share-locks.md), and the packed parts stayed beside those.
 
-A lock belongs to an inode, so on ext4 one copy means shared locks, unless something is mounted in between. Only the last option was built.
+**The target of one copy for all four is missed on ext4,** where they still take one each. A lock belongs to an inode, so there one copy means shared locks, unless something is mounted in between.
 
-| Option | Why not |
+| Option | What came of it |
 |---|---|
-| An overlay for each job | It would give both. But Debian 12's bubblewrap cannot mount one, and snapshots and the watch for opened files have not been tried on one. It is the next thing to try. |
-| Reflinks | ext4 has none. |
-| Hard links to the large files | A dataset of many small files gains nothing, and each link moves the change time by which damage is noticed. |
 | One folder for everybody | Another user's job could block this one, for example where HDF5 takes a shared `flock`. |
-| **One folder for each user, for data of 16 MB or more** | Chosen. Software, where launchers lock themselves, and small data stay with each job. |
+| One folder for each user, for data of 16 MB or more | Built as 00a261f4, and taken back before any release. Four jobs took 1,004 MB and started within 0.8 s of each other, in one run. But one job's `flock -n` failed because of another's, which is a wrong answer that 0.5.1 does not give. A warning in the manual was no cure. |
+| An overlay for each job | It would give both, and is the next thing to try. See below. |
+| Hard links to the large files | They share the inode, and so the locks. |
+| **A folder for each job, without the packed parts, and with reflinks where there are any** | Chosen. |
 
-The packed parts of such data are dropped once it is unpacked. When another host or user needs one, it is made again from the files and checked against its hash, so the data still crosses an uplink once.
-A check for damage now asks the processes of every job that has the folder, and its verdict holds for all of them.
+The packed parts of data of 16 MB or more are dropped once it is unpacked. When another job or host needs one, it is made again from the files and checked against its hash, so the data still crosses an uplink once. That saves one copy.
 
-**Measured,** once, with 1,000 MB of random bytes: the host's whole folder took 1,004 MB, and the four jobs started within 0.8 s of each other, 23 s after `submit`. By arithmetic, sharing alone gives 2 GB, and dropping the parts the rest.
+On XFS and Btrfs a further folder then shares its blocks with the first. A second copy of 40 MB added under 4 MB on both. It uses `FIDEDUPERANGE` and not `FICLONE`, as the kernel then compares the bytes, and a damaged folder cannot pass its damage on. The price is that each copy is written once before it is freed.
 
-**What users lose.** One user's jobs on a host exclude each other with an exclusive `flock` on large data. A mount that is read-only allows no other exclusive lock. Two users still have a copy each. The controller still books twice the data's size for each job, and a host has it twice while it unpacks.
+**The overlay.** One trial, with bubblewrap 0.12 on Linux 7.3 over ext4: a file that was locked outside could be locked inside, it kept its inode number on another device, and inotify on the folder below saw it opened. It was not built, since these were not shown:
+
+- The service's agent is not root, so it needs bubblewrap's `--ro-overlay`. Debian 12's lacks that, and it shows only folders, while `data` is often one file.
+- The check for rot reads only files that inotify saw opened. Older kernels are believed to report nothing below an overlay, and rot would then go unseen. Each host would have to prove this first.
+- A snapshot must keep a job's open, mapped, watched and locked files there, and restore them on a host that has no overlay.
+
+**What users lose.** On ext4, jobs that run side by side each take the data's size of disk, and start one after another. On any file system they share no page cache. The controller still books twice the data's size for each job.

@@ -15,9 +15,9 @@ only while the cache has room to spare.
 **Cost.** Jobs that run side by side each unpack the bundle, and do not share its page cache. That disk was already booked for each of
 them. It is still fetched once.
 
-**Since then,** one user's jobs [share large data](../one-copy-of-data.md) again, with its locks.
+**It came back once,** between releases, when one user's jobs [shared large data](../one-copy-of-data.md). The test had only small data, and so passed.
 
-**Test.** `test_jobs_on_one_host_share_no_locks_on_their_software_or_data`.
+**Test.** `test_jobs_on_one_host_share_no_locks_on_their_software_or_data`, and `test_each_job_has_its_own_locks_on_large_data_that_a_host_keeps_only_unpacked`.
 
-**Other ways.** An overlay for each job was weighed and not tried. An ordinary user cannot mount one on the oldest kernels that hosts may
+**Other ways.** An overlay for each job was weighed and not built. An ordinary user cannot mount one on the oldest kernels that hosts may
 run, and the check for rot needs inotify to see each opened file.

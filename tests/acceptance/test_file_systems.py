@@ -7,6 +7,7 @@ import random
 import shutil
 import subprocess
 import sys
+import time
 from contextlib import closing
 
 import numpy as np
@@ -18,7 +19,9 @@ from tidepool.checkpoint.errors import BadCopy
 from tidepool.drivers.interface import Launch
 from tidepool.drivers.sandbox.guards import usage
 from tidepool.drivers.sandbox.guards.space import Space
+from tidepool.files.pack import pack_inputs
 from tidepool.files.results import pack_results
+from tidepool.host.inputs.unpacked import Unpacked
 from tidepool.model.errors import TidepoolError
 from tidepool.model.job import Cause
 from tidepool.model.spec import JobSpec
@@ -199,3 +202,28 @@ def test_rot_in_a_file_that_was_saved_before_sends_the_job_back(up, mount, tmp_p
     world.until(lambda: "damaged one of the job's files" in world.log("lab1-host1"))
     world.status(job, lambda view: view.is_over or (view.host and world.tell_to_finish(job, view.host)))
     assert world.run("logs", job).stdout == "True\n"
+
+
+@pytest.mark.parametrize("kind", ["xfs", "btrfs"])
+def test_copies_of_large_data_share_their_blocks_but_neither_locks_nor_damage(make_disk, tmp_path, kind):
+    disk = make_disk(kind, tmp_path / kind, 1 << 30)
+    (tmp_path / "data").write_bytes(content := random.Random(1).randbytes(40 * MIB + 1))
+    packed = pack_inputs([("data", tmp_path / "data")])
+
+    def unpack(name, twin=None):
+        files = Unpacked(packed.bundle, packed.blob, disk / name, twin)
+        subprocess.run(["sync", "-f", disk], check=True)
+        return files, shutil.disk_usage(disk).used
+
+    first, used_by_one = unpack("first")
+    second, used_by_two = unpack("second", first.folder)
+    assert used_by_two - used_by_one < 4 * MIB
+    first.check(time.monotonic())
+    assert not first.is_damaged
+    with (first.folder / "data").open("r+b") as one, (second.folder / "data").open("rb") as other:
+        for file in one, other:
+            fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        one.write(b"rot")
+    for files in second, unpack("third", first.folder)[0]:
+        files.check(time.monotonic())
+        assert not files.is_damaged and (files.folder / "data").read_bytes() == content

@@ -1,4 +1,4 @@
-"""Addresses and datasets in real jobs, and the one copy of data that a host keeps."""
+"""Addresses and datasets in real jobs, and the copies of data that a host keeps."""
 
 import random
 import threading
@@ -43,13 +43,13 @@ def test_a_fetch_outlasts_its_broker_and_jobs_outlast_their_origin(up, tmp_path)
         assert world.run("logs", f"{job}.{task}").stdout == f"{name}\nX\nB\n{md5(LARGE).hexdigest()}  -\n"
 
 
-def test_a_users_jobs_have_one_copy_of_large_data_and_another_user_has_her_own(up, tmp_path):
+def test_each_job_has_its_own_locks_on_large_data_that_a_host_keeps_only_unpacked(up, tmp_path):
     world = up(labs=["slots = 4"])
     (tmp_path / "large").write_bytes(LARGE)
     for user in ("ada", "bob"):
         world.client.admin.set_user(user, group="lab")
     world.run("data", "put", "ref", tmp_path / "large", "--group=lab", "--user=ada")
-    script = "md5sum </data/ref; stat -c %i /data/ref; sleep 600"
+    script = "md5sum </data/ref; exec 9</data/ref; flock -n 9; echo $?; sleep 600"
     seen = []
     for user in ("ada", "ada", "bob"):
         with Client(world.pool.client_file, as_user=user) as client:
@@ -64,7 +64,7 @@ def test_a_users_jobs_have_one_copy_of_large_data_and_another_user_has_her_own(u
             if upload.stat().st_size > MB:
                 upload.unlink()
     assert {each[0].decode() for each in seen} == {md5(LARGE).hexdigest()}
-    assert seen[0][2] == seen[1][2] != seen[2][2]
+    assert [each[2] for each in seen] == [b"0"] * 3
 
 
 def test_software_outlasts_the_removal_of_its_job_on_a_host(up, tmp_path):
@@ -80,16 +80,20 @@ def test_software_outlasts_the_removal_of_its_job_on_a_host(up, tmp_path):
     assert list(cache.glob("*/files/tool"))
 
 
-def test_damage_to_data_that_two_jobs_have_in_common_reaches_neither_answer(up, tmp_path):
+def test_damage_to_large_data_reaches_neither_its_job_nor_one_whose_copy_is_made_from_it(up, tmp_path):
     world = up(labs=["slots = 2"])
     (tmp_path / "large").write_bytes(LARGE)
     script = "echo ready >&2; until [ -e /tmp/finish-$TIDEPOOL_JOB ]; do sleep 0.1; done; md5sum </data/large"
     flags = ("--checkpoint=exit", "--memory=100MB", "--disk=50MB", "--data", tmp_path / "large")
-    jobs = [world.submit(*flags, "--", "sh", "-c", script) for _ in range(2)]
-    world.until(lambda: all(world.client.tail(job, Stream.STDERR).data for job in jobs))
-    [copy] = found_in(world.node("lab1-host1"), "data/work/inputs/*/files*/data")
+    jobs = [world.submit(*flags, "--", "sh", "-c", script)]
+    world.until(lambda: world.client.tail(jobs[0], Stream.STDERR).data)
+    cache = world.node("lab1-host1") / "data/work/inputs"
+    world.until(lambda: all(each.stat().st_size < MB for each in found_in(cache, "*/*")))
+    [copy] = found_in(cache, "*/files*/data")
     with copy.open("r+b") as writer:
         writer.write(b"rot")
+    jobs.append(world.submit(*flags, "--", "sh", "-c", script))
+    world.until(lambda: world.client.tail(jobs[1], Stream.STDERR).data)
     for job in jobs:
         world.status(job, lambda view: view.is_over or world.tell_to_finish(view.id, "lab1-host1"))
         assert world.run("logs", job).stdout == f"{md5(LARGE).hexdigest()}  -\n"

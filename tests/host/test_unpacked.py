@@ -128,7 +128,7 @@ def test_a_held_file_is_read_though_the_kernel_merged_its_two_opens(many, hold):
         job = subprocess.Popen([sys.executable, "-uc", script], cwd=many.folder / "lib", stdin=-1, stdout=-1)
         job.stdout.readline()
     with job:
-        many.borrowers["job"] = lambda: [job.pid]
+        many.pids = lambda: [job.pid]
         assert all(b"b" in read_at_a_capture(many) for _ in range(2))
 
 
@@ -137,7 +137,7 @@ def test_so_is_one_that_the_job_knows_by_another_name(many, tmp_path):
     with (tmp_path / "mounted").open() as file:
         job = subprocess.Popen(["cat"], stdin=subprocess.PIPE, stdout=file)
     with job:
-        many.borrowers["job"] = lambda: [job.pid]
+        many.pids = lambda: [job.pid]
         assert b"b" in read_at_a_capture(many)
 
 

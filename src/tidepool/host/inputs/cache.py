@@ -35,7 +35,7 @@ from tidepool.host.servers.vault import VaultClient
 from tidepool.host.tasks import Spawn
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.host_messages import UNGRANTED_RATE, Prepare, ShareInputs
-from tidepool.model.ids import Digest, JobId, UserName
+from tidepool.model.ids import Digest, JobId
 from tidepool.model.rows import spec_for
 from tidepool.model.spec import DATA_ENTRY, Bundle
 from tidepool.model.units import format_size
@@ -46,7 +46,7 @@ MAKERS_AT_ONCE = 4
 # An unused bundle stays ten minutes, and longer if it is dear to fetch: six hours more for each GiB.
 KEEP_SECONDS = 600.0
 KEEP_SECONDS_A_BYTE = 6 * 3600 / 2**30
-# Data of this size is kept once for all of a user's jobs, and only unpacked. See journal/one-copy-of-data.md.
+# Data of this size is kept only unpacked, and in reflinks if it can be. See journal/one-copy-of-data.md.
 LARGE_DATA_BYTES = 16 << 20
 
 
@@ -60,7 +60,6 @@ class Mounts(NamedTuple):
     excess: int = 0  # what their files take beyond the spec's `extra_disk`
     folders: tuple[tuple[Bundle, Unpacked], ...] = ()
     container: Path | None = None
-    loan: object = None  # tells its job from the others that have the same folders
 
 
 @dataclass
@@ -76,7 +75,6 @@ class _Cached:
     excess: int = 0  # as in `Mounts`
     unpacked: int = 0  # how often
     folders: list[Unpacked] = field(default_factory=list)  # that are left of those, lent or idle
-    in_common: dict[UserName, Unpacked] = field(default_factory=dict)  # lent, and open to her other jobs
     remade: RemadeParts | None = None  # once its packed data has been dropped
     stays_packed: bool = False  # as it is somebody's inputs too
     lingers_until: float = 0.0  # software outlasts its jobs' removal, as a workflow removes each step's
@@ -158,13 +156,13 @@ class Inputs:
 
     @asynccontextmanager
     async def mounts(self, order: Prepare) -> AsyncIterator[Mounts]:
-        """Lends the job's software and data. It has all but large data alone, or jobs would share locks."""
-        spec, excess, folders, loan = order.spec, 0, {}, object()
+        """Lends the job's software and data. It has the folders alone, or jobs would share locks."""
+        spec, excess, folders = order.spec, 0, {}
         async with AsyncExitStack() as lent:
             for bundle in spec.mounted:
                 cached = await lent.enter_async_context(self._using(order.job, bundle, is_mounted=True))
-                folders[bundle] = await self._unpacked(order, bundle, cached, excess, loan)
-                lent.callback(self._take_back, cached, folders[bundle], loan)
+                folders[bundle] = await self._unpacked(order, bundle, cached, excess)
+                lent.callback(self._take_back, cached, folders[bundle])
                 if bundle in (spec.software, spec.root) and not spec.campuses:
                     lent.callback(_let_linger, cached)
                 excess += cached.excess
@@ -172,19 +170,17 @@ class Inputs:
             data |= {job: folders[spec.gathered[job]].folder for job in spec.job_data}
             software = folders[spec.software].folder if spec.software else None
             container = folders[spec.root].folder if spec.root else None
-            yield Mounts(software, data, excess, tuple(folders.items()), container, loan)
+            yield Mounts(software, data, excess, tuple(folders.items()), container)
 
     async def require_intact(self, job: JobId, mounts: Mounts, *, on_disk: bool, pids: Pids = list) -> None:
         """Call after a capture or the job's end, and before believing either.
 
         `on_disk` is for a job that may have read from a disk, and so past the page cache.
         """
-        for _, files in mounts.folders:  # first, since another job's check may stand for this one's
-            if mounts.loan in files.borrowers:
-                files.borrowers[mounts.loan] = pids
         asked_at = time.monotonic()
         for _, files in mounts.folders:
             async with self._checking.setdefault(files, asyncio.Lock()):
+                files.pids = pids
                 if not await self._is_intact(job, files, asked_at, is_in_use=True, on_disk=on_disk):
                     raise OSError(errno.EIO, "Its software or data was damaged on this host")
 
@@ -202,27 +198,22 @@ class Inputs:
                 self._on_damage(f"the unpacked software or data of job {job}")
         return not files.is_damaged
 
-    async def _unpacked(
-        self, order: Prepare, bundle: Bundle, cached: _Cached, excess: int, loan: object
-    ) -> Unpacked:
-        is_common = bundle.size >= LARGE_DATA_BYTES and bundle in order.spec.data.values()
+    async def _unpacked(self, order: Prepare, bundle: Bundle, cached: _Cached, excess: int) -> Unpacked:
+        is_large = bundle.size >= LARGE_DATA_BYTES and bundle in order.spec.data.values()
         async with cached.unpacking:
-            files = await self._common_folder(order, bundle, cached, excess, loan) if is_common else None
-            if not (files := files or await self._idle_folder(order, bundle, cached, excess, loan)):
+            if not (files := await self._idle_folder(order, bundle, cached, excess)):
                 await self._download(order, bundle, cached)
                 taken = await in_thread(disk_for, cached.partial.bundle, cached.blobs.get)
                 cached.excess = max(taken + await in_thread(_packed_bytes, cached.blobs) - 2 * bundle.size, 0)
                 _require_room(order, excess + cached.excess, "software and data")
                 folder = cached.blobs.path / f"files{cached.unpacked or ''}"
-                files = await in_thread(Unpacked, cached.partial.bundle, cached.blobs.get, folder)
+                twin = cached.paths[0] if is_large and cached.folders else None
+                files = await in_thread(Unpacked, cached.partial.bundle, cached.blobs.get, folder, twin)
                 cached.unpacked += 1
                 cached.folders.append(files)
                 cached.size += cached.folder_bytes
-                files.borrowers[loan] = list
-                if is_common:
+                if is_large:
                     self._spawn(self._drop_packed(cached))
-            if is_common:
-                cached.in_common[order.record.user] = files
             cached.mounted_by.add(order.job)
             if self._shared:
                 self._shared.has_arrived(order, bundle.digest)
@@ -237,42 +228,24 @@ class Inputs:
                     )
                     await in_thread(cached.remade.drop_packed)
 
-    async def _common_folder(
-        self, order: Prepare, bundle: Bundle, cached: _Cached, excess: int, loan: object
-    ) -> Unpacked | None:
-        """Never another user's, whose job could then block this one with a lock."""
-        _require_room(order, excess + cached.excess, "software and data")
-        files = cached.in_common.get(order.record.user)
-        return files if files and await self._borrow(order, bundle, cached, files, loan) else None
-
     async def _idle_folder(
-        self, order: Prepare, bundle: Bundle, cached: _Cached, excess: int, loan: object
+        self, order: Prepare, bundle: Bundle, cached: _Cached, excess: int
     ) -> Unpacked | None:
         while cached.idle:
             _require_room(order, excess + cached.excess, "software and data")
-            if await self._borrow(order, bundle, cached, files := cached.idle.pop(), loan):
-                return files
+            files, asked_at = cached.idle.pop(), time.monotonic()
+            with ExitStack() as unless_lent:
+                unless_lent.callback(self._take_back, cached, files)
+                if not files.is_trusted(asked_at):
+                    await self._download(order, bundle, cached, only_index=True)
+                async with self._checking.setdefault(files, asyncio.Lock()):
+                    if await self._is_intact(order.job, files, asked_at):
+                        unless_lent.pop_all()
+                        return files
         return None
 
-    async def _borrow(
-        self, order: Prepare, bundle: Bundle, cached: _Cached, files: Unpacked, loan: object
-    ) -> bool:
-        """Unless it is damaged."""
-        asked_at, files.borrowers[loan] = time.monotonic(), list
-        with ExitStack() as unless_lent:
-            unless_lent.callback(self._take_back, cached, files, loan)
-            if not files.is_trusted(asked_at):
-                await self._download(order, bundle, cached, only_index=True)
-            async with self._checking.setdefault(files, asyncio.Lock()):
-                if is_intact := await self._is_intact(order.job, files, asked_at):
-                    unless_lent.pop_all()
-        return is_intact
-
-    def _take_back(self, cached: _Cached, files: Unpacked, loan: object) -> None:
-        del files.borrowers[loan]
-        if files.borrowers:
-            return
-        cached.in_common = {user: each for user, each in cached.in_common.items() if each is not files}
+    def _take_back(self, cached: _Cached, files: Unpacked) -> None:
+        files.pids = list
         if files.is_damaged:
             self._discard(cached, files)
         else:

@@ -1,4 +1,4 @@
-"""Software or data that jobs use: what it takes of the disk, and whether it is still right."""
+"""Software or data that jobs use in turn: what it takes of the disk, and whether it is still right."""
 
 import os
 import stat
@@ -22,6 +22,7 @@ from tidepool.files.unpack import Unpacking, survey
 from tidepool.host.inputs.direct_reads import is_cached_as_on_disk, others_reads
 from tidepool.host.inputs.known_files import KnownFiles
 from tidepool.host.inputs.opened_files import OpenedFiles, Pids
+from tidepool.host.inputs.reflinks import share_blocks
 from tidepool.model.errors import TidepoolError
 from tidepool.model.spec import Bundle
 
@@ -36,15 +37,18 @@ _FILES = (Kind.FILE, Kind.HARD_LINK)
 class Unpacked:
     """Making one unpacks the bundle. All of it blocks, and is for one thread at a time."""
 
-    def __init__(self, bundle: Bundle, source: BlobSource, folder: Path) -> None:
+    def __init__(self, bundle: Bundle, source: BlobSource, folder: Path, twin: Path | None = None) -> None:
+        """`twin` is another folder of the same bundle, whose blocks this one may share."""
         self.folder = folder
         self.is_damaged = False
-        self.borrowers: dict[object, Pids] = {}  # the processes of each job that has it
+        self.pids: Pids = list  # of the job that has it
         self._bundle, self._source = bundle, source
         self._read_at = self._compared_at = time.monotonic()
         remove_tree(folder)  # whatever a broken attempt left
         entries = self._entries()
         Unpacking(items_of(entries, read_manifest(bundle, source).data), folder, bundle.digest).run(source)
+        if twin:
+            share_blocks(twin, folder, (entry.path for entry in entries if entry.kind is Kind.FILE))
         give_to_jobs(folder)
         self._stamps, self._known = self._stamps_now(), KnownFiles()
         folders = (entry.path for entry in entries if entry.kind is Kind.DIRECTORY)
@@ -96,11 +100,8 @@ class Unpacked:
     def _entries(self) -> list[Entry]:
         return list(map(_readable, read_index(self._bundle, self._source)))
 
-    def _pids(self) -> list[int]:
-        return [pid for pids in list(self.borrowers.values()) for pid in pids()]
-
     def _note_use(self, entries: list[Entry]) -> None:
-        used = self._opened.take(self._pids) if self._opened else {entry.path for entry in entries}
+        used = self._opened.take(self.pids) if self._opened else {entry.path for entry in entries}
         for paths in self._ever_used, self._unchecked, self._uncompared:
             paths.update(used)
 
