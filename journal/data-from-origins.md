@@ -43,3 +43,10 @@ Real pools on four cores of a busy machine, with SeaweedFS 4.18 or a Python serv
 | The fetching broker is killed; then the object is replaced, and a host and the leader are killed | `submit` took 6.4 s, and all four jobs read the first bytes |
 
 **The gap.** A fetch is three to four times slower than the disk alone. Two thirds of its CPU is the kernel's, on the one core that a busy vault keeps to. It writes the file, reads it twice, and writes the parts, because an upload's folder is named by a hash that is known only at the end. Writing parts as they arrive, and linking them afterwards, would save about half. That was not built.
+
+**A second reader's try** found four faults, each now mended and tested.
+
+- To know an S3 object under a new signature, any `signature=` or `expires=` was left out of an address. So `?signature=SBS2` got the file of `?signature=SBS1` from a server that gave both one `ETag`, as it may. Now only the seven fields of S3's version 4 are left out. Addresses that are signed otherwise are fetched anew for each signature.
+- `Transfer-Encoding: gzip, chunked` gave a job the compressed bytes. It is refused.
+- A column in an address in `data` was sent as it stood, braces and all, and every row got that answer. It is refused.
+- `data put NEW pool:OLD` dropped the campuses of the old one.

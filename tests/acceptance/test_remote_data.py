@@ -97,3 +97,10 @@ def test_damage_to_large_data_reaches_neither_its_job_nor_one_whose_copy_is_made
     for job in jobs:
         world.status(job, lambda view: view.is_over or world.tell_to_finish(view.id, "lab1-host1"))
         assert world.run("logs", job).stdout == f"{md5(LARGE).hexdigest()}  -\n"
+
+
+def test_a_copy_of_a_dataset_stays_bound_to_its_campuses(up, tmp_path):
+    world = up(labs=1)
+    (tmp_path / "table").write_text("table")
+    world.run("data", "put", "old", tmp_path / "table", "--campus=campus1")
+    assert world.client.data.put("new", "pool:old").campuses == ("campus1",)

@@ -123,6 +123,33 @@ def test_a_fetch_ends_at_the_quota_and_a_file_without_an_end_is_refused(admin, a
     assert ada.me().used == 0
 
 
+def test_files_that_differ_only_in_their_query_are_never_taken_for_each_other(ada, origin, content):
+    def by_query(handler):
+        is_known, body = "If-None-Match" in handler.headers, handler.path.encode()
+        handler.begin(304 if is_known else 200, 0 if is_known else len(body), ETag='"version 1"')
+        handler.wfile.write(b"" if is_known else body)
+
+    origin.files["/pub/a"] = by_query
+    for query in "signature=1", "signature=2", "expires=2030", "x-amz-version=2":
+        assert content(ada.upload_data(f"{origin.url}/pub/a?{query}")).endswith(query.encode())
+    first, again = (ada.upload_data(f"{origin.url}/pub/a?X-Amz-Signature={each}") for each in "12")
+    assert first == again
+    for options in {"each": [{"task": 1}]}, {}:
+        spec, data = JobSpec(("true",), array=1), [f"{origin.url}/pub/a?id={{task}}"]
+        assert "in `inputs`" in refusal(Code.INVALID, ada.submit, spec, data=data, **options)
+
+
+def test_only_plain_chunks_are_taken_for_the_file(ada, origin, content):
+    def chunked(handler):
+        handler.begin(200, None, **{"Transfer-Encoding": coding})
+        handler.wfile.write(b"2\r\nhi\r\n0\r\n\r\n")
+
+    origin.files["/pub/a"], coding = chunked, "Chunked"
+    assert content(ada.upload_data(f"{origin.url}/pub/a")) == b"hi"
+    coding = "gzip, chunked"
+    assert "transfer encoding" in refusal(Code.INVALID, ada.upload_data, f"{origin.url}/pub/a")
+
+
 def test_an_s3_address_is_signed_here_and_the_pool_keeps_no_key(admin, ada, content, monkeypatch, tmp_path):
     with serving() as s3:
         settings = {"ENDPOINT_URL": s3.url, "ACCESS_KEY_ID": "HERKEY", "SECRET_ACCESS_KEY": "HERSECRET"}

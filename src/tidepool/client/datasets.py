@@ -4,6 +4,7 @@ from collections.abc import Callable, Iterable
 from pathlib import Path
 
 from tidepool.client.calls import Caller
+from tidepool.client.inputs import dataset_named
 from tidepool.client.progress import Progress, ignore
 from tidepool.model import routes
 from tidepool.model.data import POOL_PREFIX, DatasetRequest, DatasetView
@@ -29,10 +30,13 @@ class Datasets:
     ) -> DatasetView:
         """Keep a file, a folder or what an address holds, in place of any dataset of yours of that name.
 
-        Jobs name it as `pool:NAME` in `data`, and so may those of `group`. They are bound to `campuses`.
+        Jobs name it as `pool:NAME` in `data`, and so may those of `group`. They are bound to `campuses`,
+        which for a copy of another dataset are by default its own.
         """
         name, group = _checked(name), "" if group is None else group_name(group)
         campuses = (campuses,) if isinstance(campuses, str) else tuple(campuses)
+        if not campuses and (original := dataset_named(source)):
+            campuses = self.get(original).campuses
         request = DatasetRequest(self._upload(source, progress=progress), group, campuses)
         return self._call(routes.PUT_DATASET, request, name)
 

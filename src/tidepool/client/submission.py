@@ -1,7 +1,7 @@
 """Uploads all that a submission or a rerun names, and completes its request."""
 
 import tempfile
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from contextlib import contextmanager
 from pathlib import Path
 
@@ -29,7 +29,7 @@ from tidepool.client.vault import Batch, abandon, fetching, upload, upload_conta
 from tidepool.files.pack import Packed, pack_inputs
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.limits import check_data_names, check_spec
-from tidepool.model.rows import spec_as_sent, spec_for
+from tidepool.model.rows import names_in, spec_as_sent, spec_for
 from tidepool.model.spec import DATA_ENTRY, VM, Bundle, Excerpt, InputSource, JobSpec
 
 
@@ -55,6 +55,8 @@ class Uploads:
         sources = data_sources(data)
         spec = replace(spec, job_data=(*spec.job_data, *jobs_in_data(data)))
         in_pool = pool_sources(data, sources)
+        if each is not None or spec.each or spec.array:
+            _require_no_columns(in_pool.values())
         check_data_names(spec.data | sources | in_pool, spec.runtime)
         if in_pool and spec.runtime == VM:
             raise TidepoolError(
@@ -135,6 +137,14 @@ def uploading(transport: Transport, progress: Progress) -> Iterator[Uploads]:
             if error.code is not Code.UNAVAILABLE:
                 abandon(transport, uploads.done)
             raise
+
+
+def _require_no_columns(addresses: Iterable[str]) -> None:
+    """A server may well answer for the braces themselves, and every job would get that."""
+    for name in (name for each in addresses for name in names_in(each)):
+        raise TidepoolError(
+            Code.INVALID, f"All jobs have the same `data`. Put the address with {{{name[:60]}}} in `inputs`."
+        )
 
 
 def _table_for(spec: JobSpec, inputs: Inputs, each: Rows) -> Table:

@@ -11,7 +11,9 @@ _PORTS = {"http": 80, "https": 443}
 _HOST = re.compile(r"[a-z0-9_-]+(\.[a-z0-9_-]+)*|\[[0-9a-f:.]+\]")
 _AS_GIVEN = "%/?:@!$&'()*+,;=[]"
 _HIDDEN_PARENT = re.compile(r"(^|[/\\])\.\.[. ]*($|[/\\;\0?#])")
-_SIGNATURE = ("x-amz-", "awsaccesskeyid=", "signature=", "expires=")
+_SIGNATURE = re.compile(
+    r"x-amz-(algorithm|credential|date|expires|security-token|signature|signedheaders)=", re.IGNORECASE
+)
 
 
 class Url(NamedTuple):
@@ -34,8 +36,8 @@ class Url(NamedTuple):
 
     @property
     def unsigned(self) -> str:
-        """The same for every signature of one object in S3."""
-        kept = (each for each in self.query.split("&") if not each.lower().startswith(_SIGNATURE))
+        """The same for every signature of one object in S3. Any other part of a query may choose a file."""
+        kept = (each for each in self.query.split("&") if not _SIGNATURE.match(each))
         return self._replace(query="&".join(kept)).whole
 
 

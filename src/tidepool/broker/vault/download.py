@@ -127,7 +127,10 @@ class Download:
             raise _BrokenOff(said)
         if answer.status != HTTPStatus.OK:
             raise self._failure(said)
-        if answer.content_length is None and "chunked" not in answer.headers.get("Transfer-Encoding", ""):
+        coding = ",".join(answer.headers.getall("Transfer-Encoding", ())).lower()
+        if coding not in ("", "chunked"):  # nothing would undo it
+            raise self._failure("its server sends it in a transfer encoding other than plain chunks")
+        if answer.content_length is None and not coding:
             raise self._failure("its server does not say where it ends, so a part could pass for the whole")
         self.done, self.total = 0, answer.content_length or 0
         self.fetched = Fetched(source, _strong_etag(answer))
