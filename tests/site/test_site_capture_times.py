@@ -1,7 +1,7 @@
 """A new controller dates work by when it was done, and not by when it heard of it."""
 
 from tests.chaos.scripted import Pool
-from tests.site.test_site_planned_stops import without_a_controller
+from tests.site.test_site_planned_stops import save, without_a_controller
 from tidepool.site.controller import ControllerCore
 
 
@@ -47,3 +47,13 @@ def test_controllers_that_follow_each_other_do_not_put_a_save_off():
         pool.run(15)
         without_a_controller(pool, lambda: None)
     assert pool.status(job).at_risk_seconds < 1900
+
+
+def test_a_save_that_is_asked_for_just_after_the_start_takes_one_capture():
+    pool = Pool(imitates_snapshots=True)
+    for _ in range(12):
+        job = pool.submit(checkpoint="snapshot", checkpoint_every=3600.0)
+        pool.until_state(job, "running")
+        assert not save(pool, job).unsaved
+        assert pool.status(job).saved_checkpoint == 1
+        pool.call(lambda core, job=job: core.control.cancel("ada", job))
