@@ -74,16 +74,19 @@ def test_a_retry_goes_on_from_the_saved_snapshot_and_commits_nothing_of_the_fail
     assert failed.exit_code == 3 and retried.resumed_from == failed.saved_checkpoint > 0
 
 
-def test_exit_85_is_saved_with_its_scratch_files_and_the_command_runs_again_elsewhere(up):
+def test_exit_85_is_saved_with_its_scratch_files_and_the_restarted_command_goes_on_elsewhere(up):
     world = up()
     script = (
         "[ -e /tmp/once ] || { echo first | tee /tmp/once /dev/shm/once once; exit 85; }; "
-        "[ $TIDEPOOL_EPOCH != 1 ] || sleep 1000; cat /tmp/once /dev/shm/once once"
+        "until [ -e /tmp/finish-$TIDEPOOL_JOB ]; do sleep 0.1; done; cat /tmp/once /dev/shm/once once"
     )
     job = world.submit("--checkpoint=snapshot", "--checkpoint-every=1h", "--", "sh", "-c", script)
-    world.local("kill", world.saved(job).host)
+    world.local("kill", (before := world.saved(job)).host)
+    world.restored(job, before)
+    tell(world, job, "finish", lambda view: view.is_over)
     world.run("wait", job, "--timeout=1m")
     assert world.run("logs", job).stdout == "first\n" * 4
+    assert world.instances(job)[-1].resumed_from > 0
 
 
 def test_an_end_that_cannot_be_uploaded_is_saved_and_the_command_never_runs_again(up, tmp_path):
