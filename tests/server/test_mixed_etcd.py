@@ -11,17 +11,22 @@ from tidepool.broker.replication.cold_start import Found, Rest, founder
 
 @pytest.fixture
 def older_etcd(tmp_path, monkeypatch):
-    """For the brokers that start within it. Only the version that it prints is older."""
+    """For the brokers that start within it, which accept it. Only the version that it prints is older."""
     (program := tmp_path / "bin/etcd").parent.mkdir()
     program.write_text(
         f'#!/bin/sh\n[ "$1" = --version ] && exec echo "etcd Version: 3.3.0"\nexec {shutil.which("etcd")}\n'
     )
     program.chmod(0o755)
+    (program.parent / "sitecustomize.py").write_text(
+        "from tidepool.broker.replication import process\nprocess.OLDEST_ETCD = (3, 3)\n"
+    )
 
     @contextmanager
     def on_the_path():
         with monkeypatch.context() as patch:
             patch.setenv("PATH", f"{program.parent}:{os.environ['PATH']}")
+            patch.setenv("PYTHONPATH", str(program.parent))
+            patch.setattr("tidepool.broker.replication.process.OLDEST_ETCD", (3, 3))
             yield
 
     return on_the_path

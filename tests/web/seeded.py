@@ -6,6 +6,7 @@ import itertools
 import random
 import threading
 import time
+from types import SimpleNamespace
 
 from aiohttp import web
 
@@ -109,6 +110,9 @@ class Leadership:
 
     async def tail(self, *_, **__):
         return None
+
+    def commit_loop(self):
+        return SimpleNamespace(inspections=SimpleNamespace(pause_for_follower=lambda: 1.0))
 
     inspect = tail
     stamp = None
