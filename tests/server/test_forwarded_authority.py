@@ -17,7 +17,8 @@ DISGUISES = ("/v1/..", "/v1/%2e%2e", "/v1/.%2E", "/v1/./..", "/v1/jobs/../..", "
 
 def filled(path):
     path = re.sub(r"{\w+:\[0-9a-f\]\{64}}", "a" * 64, path).replace("{stream:stdout|stderr}", "stdout")
-    return path.format(job="1", parent="1", of="1", name="nobody", user="admin", section="jobs")
+    path = re.sub(r"{key:.*}", "{key}", path)
+    return path.format(job="1", parent="1", of="1", name="nobody", user="admin", section="jobs", key="1")
 
 
 VAULT = [(each.method, filled(each.path)) for each in vault_routes(None, None, None)]
