@@ -94,15 +94,17 @@ def test_the_hosts_that_run_another_version_are_listed(lab, tmp_path, monkeypatc
         lab.join("host", name, lab.lab_token, *LENT)
     lab.run("host", "current")
     (metadata := tmp_path / "path/tidepool_cloud-0.dist-info").mkdir(parents=True)
-    (metadata / "METADATA").write_text("Name: tidepool-cloud\nVersion: 0.0.1\n")
+    (metadata / "METADATA").write_text("Name: tidepool-cloud\nVersion: 0.5.1.dev0\n")
     with monkeypatch.context() as patch:
         patch.setenv("PYTHONPATH", str(metadata.parent))
         lab.run("host", "behind")
     while not all(hosts(lab)[name]["offer"] for name in ("current", "behind")):
         time.sleep(0.1)
-    assert {name: each["version"] for name, each in hosts(lab, "--outdated").items()} == {"behind": "0.0.1"}
+    assert {name: each["version"] for name, each in hosts(lab, "--outdated").items()} == {
+        "behind": "0.5.1.dev0"
+    }
     table = lab.command("hosts", "--outdated").stdout
-    assert "0.0.1" in table and f"The leader runs {VERSION}." in table
+    assert "0.5.1.dev0" in table and f"The leader runs {VERSION}." in table
 
 
 def join_unattended(lab, folder, *flags):
