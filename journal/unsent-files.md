@@ -17,8 +17,7 @@ Hosts offer the field as a feature, so an old one never gets such a job. The pat
 
 A wrong guess: that a link at `/work` would do for the engine's search for watched files. `nftw` drops the trailing slash and does not follow it, so such snapshots were declined. The engine now reads the path from a link of the sandbox's.
 
-The directory is the lowest folder that holds all of a rule's files, and it rises to take in an absolute path that the rule names. So such inputs work, and such a label is a placeholder.
-A path that shares only `/` or `/tmp` with the project is still refused. A mount for each top folder would end that, and was not built.
+At first the plugin's directory was the lowest folder that held all of a rule's files. It now has [several mounts](#links).
 
 ## The watch
 
@@ -70,9 +69,44 @@ A workflow of one empty rule took 9.4 s in an empty project, 15.3 s beside 20,00
 
 The same tests, of 38 new workflows, found that `find .` failed: Snakemake's own look for `.snakemake` had left a folder that could not be listed. They also found [a wait of 20 s](bugs/9502-our-descriptor-taken-for-a-script.md).
 
+## Links
+
+An input was sent with its links followed, so `realpath` gave another answer than at home ([9501](bugs/9501-snakemake-inputs-lose-their-links.md)).
+
+| Option | Verdict |
+|---|---|
+| Raise the one mount to hold the target | `data -> /scratch/x` shares only `/` with a project in `/home`. |
+| A link to a hidden folder, and a search of the outputs for its name | Not built. It misses a compressed output, and fails a tool that only records its reference's path. |
+| More mounts, from a hidden folder of the first | Not built. Each file has two names, and links among the results need translating. |
+| The directory stands for `/`, and the spec's `folders` are mounted from it | Chosen. A file has one name, and a relative link means the same at home. |
+
+A mount is the second level of a path, such as `/home/ada`, so that an image keeps its `/opt` and `/home`. A link above the mounts, such as `/scratch -> /mnt/nfs`, is made at each start.
+A bundle puts a copy in place of an outward link, so a folder with links is sent name by name, and the host makes the links.
+This deleted the mending of links in outputs and the refusal of changes behind a link. It also ended the rule that a job's files must share a folder.
+
+## Outside the project
+
+A look for an absent name leaves no event, and placeholders cannot cover a disk ([9500](bugs/9500-a-tool-ignores-a-file-outside-the-project.md)).
+
+| Option | Verdict |
+|---|---|
+| BPF at the system calls' tracepoints notes each failed look, and home checks the paths | Not built. The helpers that read a path are only for programs under the GPL, which ours are not. Hosts without BPF could not run a workflow. It alone would name the very file. |
+| seccomp hands each look to process 1 | Not built. Each waits for Python, and a signal can then fail a `stat` with EINTR. |
+| FUSE around the project | Not built. It sees one name at a time, so it too would name only a folder, and it needs `/dev/fuse`. |
+| A link in each unlisted folder's place, watched by its access time | Chosen. It needs no rights, and costs a running job nothing. |
+
+Above, that link was turned down because of `noatime`. The answer is a second link, the wire, on a tmpfs of the sandbox's own. Captures and `ls -l` read only the first link.
+A stamp cannot overflow as a queue can. The host trips one wire itself, to prove that stamps are kept. It checks at each look at the limits, before each snapshot and at the end, so no state has to travel.
+
+`find`, `tar` and `grep -r` follow no link. So a folder with wires also holds a decoy: an empty tmpfs, whose access time tells that it was listed. The first decoy was a folder that could not be read, but a script may ignore that error.
+A wrong guess: that a restore would leave decoys alone. Read-only folders are then listed from the snapshot's records, which stamps nothing, so `find /mnt` passed. Decoys are now left out of those records.
+
 ## Left
 
-- A tool can still go on without [a file outside the project](bugs/9500-a-tool-ignores-a-file-outside-the-project.md), and [links are lost](bugs/9501-snakemake-inputs-lose-their-links.md).
+- A wire fails a job that only tests for its folder, or that looks there for a name which home lacks too. Past 100 names in a folder, its folders share one wire, and the message has `*`.
+- A job learns the names in the folders above its files, and in each folder of `/`. A plain listing there shows links for folders, and the decoy.
+- An absolute link among the outputs comes home as a relative one to the same file.
+- A snapshot finds a file that the job watches with inotify only in the project's mount or in scratch. For any other it is declined.
 - A placeholder's mode has the setuid bit, and the fraction of its time is not home's.
-- A project directly in `/data`, `/tmp` or `/` can no longer reach `../other` there, and one under `/usr` or `/etc` cannot run at all. Both fail at once, and say why. A link from the project mends the first.
+- No job can have a file that really lies directly in `/tmp` or `/`, or under `/usr` or `/etc`, even through a link. Such a rule fails at once, and says why.
 - The watch ran only on Linux 7.3, on ext4 and tmpfs. The order of a truncation's events was reasoned for older kernels, and not run.

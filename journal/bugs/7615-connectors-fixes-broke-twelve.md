@@ -16,4 +16,4 @@ State: partly fixed. Found by independent testing of those fixes.
 
 **On 0867bc94.** Of sixty cases that were written without sight of the fixes, all 30 programs gave home's values. 16 Snakefiles left the same folder, twice each. Five passed the check's limit of 200 s while the machine's load was over 200, and nine had not finished when the time ended. None that finished differed. Snakemake also passed that limit in the first cases of 8500 and 8511. We did not trace those waits.
 
-**Since jobs have their path at home,** such a label is a [placeholder](../unsent-files.md), for any language, if it shares a folder with the project. One that shares only `/` still fails aloud, outside Python.
+**Since jobs have their path at home,** such a label is a [placeholder](../unsent-files.md), for any language. One that no job can have, as it lies directly in `/tmp` or among the system's files, still fails aloud outside Python.

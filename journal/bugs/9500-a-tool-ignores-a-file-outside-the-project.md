@@ -1,9 +1,11 @@
 # 9500: a tool in a Snakemake job goes on without a file outside the project
 
-State: open. Found by independent testing of connectors. 0.5.1 does the same.
+State: fixed. Found by independent testing of connectors. 0.5.1 has it.
 
-**Cause.** Only the project's files, and paths that a rule names, have [placeholders](../unsent-files.md). A path that comes from a sample sheet, or a search upwards as `git` makes, finds nothing, and that leaves no event. Most tools then fail. One that passes over a missing file succeeds with another answer. So does one that reads through a link back to a folder above it, which is not followed.
+**Cause.** Only the project's files, and paths that a rule names, had placeholders. A path that came from a sample sheet, or a search upwards as `git` makes, found nothing, and that left no event. A tool that passes over a missing file succeeded with another answer.
 
-**Not tried.** Seeing every failed `open` needs seccomp, and each would then wait for Python. It would also need a rule for the many names that programs look for and that home lacks too.
+**Fix.** The folders above the project are listed too, and each folder that is not listed is [a tripwire](../unsent-files.md#outside-the-project). The failure names the file if its folder was listed, and otherwise that folder.
 
-**Test.** The expected failure is `test_nor_without_a_file_outside_the_project`.
+**Limit.** Scratch and system folders are the job's own, and a folder that the user hides or cannot list has no wires.
+
+**Tests.** `test_nor_without_a_file_outside_the_project`, and those of `tests/snapshot/test_unsent_files.py` that use `wired`.

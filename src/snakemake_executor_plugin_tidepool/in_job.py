@@ -10,23 +10,26 @@ import os
 import pickle
 import re
 import sys
+import zlib
 from contextlib import suppress
 from functools import partial
 from itertools import chain, repeat
 from pathlib import Path, PurePath
-from stat import S_ISUID
+from stat import S_ISDIR, S_ISLNK, S_ISUID
 from types import FunctionType
 from typing import Any, NamedTuple
 from urllib.parse import quote, unquote
 
-PROGRAM, PLAN, CHANGES = ".tidepool-snakemake.py", ".tidepool-plan", ".tidepool-changes"
-LOOKS, COMPLAINT = ".tidepool-looks.py", ".tidepool-complaint"
+OWN = "/run/snakemake-job"
+PROGRAM, PLAN, CHANGES = f"{OWN}/in_job.py", f"{OWN}/plan", f"{OWN}/changes"
+LOOKS, COMPLAINT = f"{OWN}/looks.py", f"{OWN}/complaint"
+_UNSEEN = (".snakemake", ".tidepool-not-sent")  # the second is the host's `DECOY`
 SNAKEFILE = ""  # among the names of modules
 _PATH_BEGINS, _IN_A_PATH = r"(?<![\w./})*-])", r"""[^\s'"`;|&<>():,]"""
 
 
 class Seen(NamedTuple):
-    """All zero for a folder."""
+    """All zero for a folder. A link has a checksum of its target for its time."""
 
     size: int = 0
     changed_at: int = 0
@@ -45,13 +48,14 @@ def survey(top: str) -> dict[str, Seen]:
     """Each path at or below that one, with what tells that it has changed."""
     found, paths = {}, [top]
     for path in paths:
-        with suppress(FileNotFoundError, PermissionError):
-            if os.path.isdir(path) and not os.path.islink(path):
+        with suppress(FileNotFoundError, NotADirectoryError, PermissionError):
+            if S_ISDIR((status := os.lstat(path)).st_mode):
                 found[path] = Seen()
-                paths += (os.path.join(path, name) for name in os.listdir(path) if name != ".snakemake")
+                paths += (os.path.join(path, name) for name in os.listdir(path) if name not in _UNSEEN)
             else:
-                status = os.lstat(path)
-                found[path] = Seen(status.st_size, status.st_mtime_ns, status.st_mode, status.st_ino)
+                is_link = S_ISLNK(status.st_mode)
+                stamp = zlib.crc32(os.readlink(os.fsencode(path))) if is_link else status.st_mtime_ns
+                found[path] = Seen(status.st_size, stamp, status.st_mode, status.st_ino)
     return found
 
 
@@ -83,8 +87,8 @@ class _Unpickler(pickle.Unpickler):
 
 
 class _Submitter:
-    def __init__(self, plan: dict[str, Any], root: str) -> None:
-        self._jobs, self._root = plan["jobs"], root
+    def __init__(self, plan: dict[str, Any]) -> None:
+        self._jobs, self._mounts, self._wires = plan["jobs"], plan["mounts"], plan["wires"]
         self._outside: list[str] = plan["outside"]
         self._settings: list[str] = plan["settings"]
         self._scope: dict[str, Any] = {}
@@ -148,12 +152,11 @@ class _Submitter:
             if is_used and not is_made and not os.path.exists(path):
                 absent[path] = (
                     f"The rule {job.rule.name} names {path}, which its job does not have. "
-                    "Name it by a relative path, which may be a link."
+                    "Keep it in a folder of its own, outside the system's."
                 )
         if not absent:
             return
-        program, record = (os.path.join(self._root, name) for name in (LOOKS, COMPLAINT))
-        watch = f"{Path(program).read_text()}\nforbid({absent!r}, {record!r})"
+        watch = f"{Path(LOOKS).read_text()}\nforbid({absent!r}, {COMPLAINT!r})"
         if job.is_run:
             exec(watch, {})
         elif str(job.rule.script).endswith(".py"):
@@ -163,7 +166,19 @@ class _Submitter:
             raise WorkflowError(next(iter(absent.values())))
 
     def _has(self, path: str) -> bool:
-        return os.path.exists(path) and os.stat(path).st_mtime_ns % 10**9 != self._mark
+        is_there = not self._is_wired(path) and os.path.exists(path)
+        return is_there and os.stat(path).st_mtime_ns % 10**9 != self._mark
+
+    def _is_wired(self, path: str, hops: int = 40) -> bool:
+        """Whether a look at it would trip a wire."""
+        for each in (*Path(path).parents[::-1], Path(path)):
+            if each.is_relative_to(self._wires):
+                return True
+            if hops and os.path.islink(each):
+                return self._is_wired(
+                    str(each.parent / each.readlink() / Path(path).relative_to(each)), hops - 1
+                )
+        return False
 
     def _loaded_once(self, own: Any, pickled: bytes) -> object:
         """So that names which share a value still do."""
@@ -211,8 +226,8 @@ class _Submitter:
     def _with_own_paths(self, own: str, theirs: str) -> str:
         ours, parts = (re.split(f"({_PATH_BEGINS}/{_IN_A_PATH}+)", each) for each in (own, theirs))
         for at in range(1, len(parts), 2) if len(ours) == len(parts) else ():
-            is_the_hosts = _is_a_place(ours[at]) and not Path(ours[at]).is_relative_to(self._root)
-            if is_the_hosts and not self._has(parts[at]):
+            is_homes = any(map(Path(ours[at]).is_relative_to, self._mounts)) or self._is_wired(ours[at])
+            if not is_homes and _is_a_place(ours[at]) and not self._has(parts[at]):
                 parts[at] = ours[at]
         return "".join(parts)
 
@@ -263,9 +278,13 @@ def _fill(named: Any, items: list[Any], places: dict[str, tuple[int, int | None]
     named._take_names(places.items())
 
 
-def _changes(root: str, before: dict[str, Seen], mark: int) -> dict[str, Change]:
+def _survey_all(tops: list[str]) -> dict[str, Seen]:
+    return {path: seen for top in tops for path, seen in survey(top).items()}
+
+
+def _changes(before: dict[str, Seen], after: dict[str, Seen], mark: int) -> dict[str, Change]:
     """The host sees a placeholder opened, but one can also be linked or moved, and it holds only zeros."""
-    after, found = survey(root), {}
+    found = {}
     blanks = {(each.inode, each.size): path for path, each in before.items() if _is_blank(each, mark)}
     for path in {path for path, _ in before.items() ^ after.items()}:
         old, now = before.get(path, Seen()), after.get(path, Seen())
@@ -275,7 +294,7 @@ def _changes(root: str, before: dict[str, Seen], mark: int) -> dict[str, Change]
             if blank != path:
                 sys.exit(f"The job used {blank}, which was not sent. Declare it as an input.")
         else:
-            found[os.path.relpath(path, root)] = Change(is_in_place, is_in_place and old[:2] == now[:2])
+            found[path] = Change(is_in_place, is_in_place and old[:2] == now[:2])
     return found
 
 
@@ -321,10 +340,9 @@ def main() -> None:
     from snakemake.executors.local import Executor
     from snakemake.workflow import Workflow
 
-    root, arguments = os.path.dirname(program := os.path.abspath(sys.argv[0])), sys.argv[3:]
-    plan = pickle.loads(Path(root, PLAN).read_bytes())
+    plan, arguments = pickle.loads(Path(PLAN).read_bytes()), sys.argv[3:]
     os.umask(plan["umask"])
-    submitter, run = _Submitter(plan, root), Executor.run_single_job
+    submitter, run = _Submitter(plan), Executor.run_single_job
 
     def run_as_told(executor: Any, job: Any) -> Any:
         submitter.instruct(job)
@@ -333,20 +351,20 @@ def main() -> None:
     _pass_targets_as_words()
     _take_storage_for_plain_files()
     Executor.run_single_job = run_as_told
-    Executor.get_python_executable = lambda _: f"{sys.executable} -P {program}"
+    Executor.get_python_executable = lambda _: f"{sys.executable} -P {PROGRAM}"
     for folder in (folders := plan["folders"]):
         os.makedirs(folder, exist_ok=True)
     os.chdir(folders[0])
     Workflow.workdir = lambda *_: os.chdir(folders[-1])  # the job's Snakefile may come to another
     exec(plan["sent_files"], scope := dict[str, Any]())
-    if is_first := not (changes := Path(root, CHANGES)).exists():  # or it is for one rule of a group
+    if is_first := not (changes := Path(CHANGES)).exists():  # or it is for one rule of a group
         changes.write_text("{}")
-    before = survey(root)
-    blanks = (path for path, each in before.items() if _is_blank(each, plan["mark"]))
-    files, include = scope["SentFiles"](root, blanks), Workflow.include
+    before = _survey_all(plan["mounts"])
+    sent = (path for path, each in before.items() if each.mode and not _is_blank(each, plan["mark"]))
+    files, include = scope["SentFiles"](folders[0], sent), Workflow.include
 
     def include_again(*given: Any, **options: Any) -> Any:
-        with files.kept(root):
+        with files.kept(folders[0]):
             return include(*given, **options)
 
     Workflow.include = include_again
@@ -356,8 +374,8 @@ def main() -> None:
     try:
         cli.main()
     finally:
-        changes.write_text(json.dumps(_changes(root, before, plan["mark"])))
-        if (complaint := Path(root, COMPLAINT)).exists():
+        changes.write_text(json.dumps(_changes(before, _survey_all(plan["mounts"]), plan["mark"])))
+        if (complaint := Path(COMPLAINT)).exists():
             sys.exit(complaint.read_text())
 
 

@@ -44,6 +44,7 @@ EXTREMES = {
     "after": [("1",), ("0",), ("9" * 100,), ("1.0", "1", "1")],
     "workdir": ["/", "/tmp/a b/\\", "/work/x", "/usr/x", "/" + "a/" * 500 + "a", "/dev/shm/x"],
     "unsent": [True],
+    "folders": [("/",), ("/a", "/a/b"), ("/tmp/a b/\\", "/data", "/dev/shm/x")],
     "only_inputs": [(b"",), (b"../x",)],
     "job_data": [("1",), ("../1",)],
     "excerpts": [(Excerpt("x"),), (Excerpt("../x", job="1"),), (Excerpt("/", "x" * 300, "1"),)],

@@ -165,13 +165,15 @@ async def start(tmp_path):
     resource.setrlimit(resource.RLIMIT_NOFILE, (files[1], files[1]))  # as an agent does
     jobs = []
 
-    async def start(command=None, python=None, inputs=None, launch=None, folders=None, **options):
+    async def start(command=None, python=None, inputs=None, launch=None, folders=None, mounts=(), **options):
         command = command or ("python3", "-c", PRELUDE + python)
         words = ("bash", "-c", command) if isinstance(command, str) else tuple(command)
         jobs.append(job := Job(tmp_path / f"job{len(jobs)}"))
         job.folders = folders or job.folders
         launch = {"gives_way": False} | (launch or {})  # or other tests would starve it
-        await job.begin(JobSpec(words, checkpoint="snapshot", **options), inputs or {}, **launch)
+        await job.begin(
+            JobSpec(words, checkpoint="snapshot", folders=mounts, **options), inputs or {}, **launch
+        )
         return job
 
     yield start

@@ -7,14 +7,18 @@ from pathlib import Path
 import msgspec
 import pytest
 
+from tests.containers.small import make_root
 from tidepool.drivers.snapshot import placeholders
 from tidepool.model.job import Cause, Outcome
-from tidepool.model.unsent import LIST, Unsent
+from tidepool.model.job_paths import DECOY
+from tidepool.model.spec import Bundle
+from tidepool.model.unsent import LIST, OUTSIDE, WIRES, Outside, Unsent
 
 FILES = [Unsent(b"d", stat.S_IFDIR | 0o755, 0, 0)] + [
     Unsent(name, stat.S_IFREG | 0o644, size, 1000)
     for name, size in [(b"d/empty", 0), (b"d/own.ini", 9), (b"d/large", 10**11), (b"d/other", 5000)]
 ]
+DECOY_AT = f"home/ada/{DECOY}".encode()
 MOVE = "touch waiting; while [ -e waiting ]; do sleep 0.01; done"
 MAP = "import mmap, os; f = os.open('d/own.ini', os.O_RDWR); %s; mmap.mmap(f, 0)[0]"
 
@@ -96,3 +100,80 @@ async def test_a_bad_list_fails_the_job_and_not_the_host(start, path):
     listed = msgspec.msgpack.encode([Unsent(path, stat.S_IFREG, 1, 0)])
     job = await start("true", inputs={LIST: listed}, unsent=True)
     assert (await job.sandbox.next_event()).cause is Cause.CANNOT_START
+
+
+@pytest.fixture
+def wired(start):
+    """It has /home/ada and /scratch/x. /home/ada/old and /mnt/refs were not sent."""
+
+    def run(script, links=None, **options):
+        names = [Unsent(name, stat.S_IFDIR | 0o755, 0, 0) for name in (b"home", b"home/ada", DECOY_AT)]
+        names.append(Unsent(b"home/ada/old", stat.S_IFLNK, 0, 0, f"{WIRES}/0".encode()))
+        links = links or {"/mnt/refs": f"{WIRES}/1".encode()}
+        outside = Outside([b"/home/ada/old", b"/mnt/refs"], links, [b"/home/ada", b"/mnt"])
+        inputs = {LIST: msgspec.msgpack.encode(names), OUTSIDE: msgspec.msgpack.encode(outside)}
+        shell = "sh" if options else "bash"
+        options |= {"inputs": inputs, "unsent": True, "mounts": ("/home/ada", "/scratch/x")}
+        return start((shell, "-c", f"cd /home/ada; {script}"), **options)
+
+    return run
+
+
+async def moves(job):
+    waiting = job.work / "home/ada/waiting"
+    assert await job.until(waiting.exists), job.launch.stderr.read_text()
+    await job.rehearse()
+    await job.restore(await job.save())
+    (job.work / "home/ada/waiting").unlink()
+
+
+@pytest.mark.parametrize(
+    ("look", "why"),
+    [
+        ("test -e old/a/b", "looked in '/home/ada/old', which was not sent"),
+        ("cat /mnt/refs/a", "looked in '/mnt/refs', which was not sent"),
+        ("find /home", "searched '/home/ada'"),
+        ("grep -r x /mnt", "searched '/mnt'"),
+    ],
+)
+async def test_a_look_in_a_folder_that_was_not_sent_fails_a_restored_job(wired, look, why):
+    await moves(job := await wired(f"{MOVE}; {look}; true"))
+    assert why in (await job.finish()).outcome.detail
+
+
+async def test_and_no_snapshot_follows_one(wired):
+    job = await wired(f"cat old/x; {MOVE}")
+    await job.until((job.work / "home/ada/waiting").exists)
+    assert await job.save() is None
+    assert "looked in '/home/ada/old'" in (await job.finish()).outcome.detail
+
+
+async def test_all_its_folders_are_saved_and_a_look_for_what_home_lacks_is_no_use(wired):
+    hold = "cd /scratch/x; echo kept >a; echo gone >b; exec 3<b; rm b; i=$(stat -c %i a); cd - >/dev/null"
+    # A snapshot searches the job's folders for what these hold.
+    hold += "; touch /tmp/w c; tail -f /tmp/w & ln c d; exec 4<c; rm c; mkfifo /tmp/f; cat /tmp/f & sleep 0.2"
+    after = "kill %1; : >/tmp/f; cat /scratch/x/a - <&3; [ $i = $(stat -c %i /scratch/x/a) ]"
+    await moves(job := await wired(f"ls -l . /mnt >list; test -e /mnt/none/x; {hold}; {MOVE}; {after}"))
+    result = await job.finish()
+    assert (result.outcome, result.stdout) == (Outcome(Cause.EXITED, 0), "kept\ngone\n")
+
+
+async def test_no_link_is_made_through_another_or_among_the_systems_files(wired):
+    job = await wired("true", {"/a": b"/oldroot/tmp", "/a/b": b"x"})
+    assert (await job.sandbox.next_event()).cause is Cause.CANNOT_START
+    job = await wired(
+        "! ls /etc/x && ! ls /tmp/x && ! ls ../ada/x",
+        dict.fromkeys(("/etc/x", "/tmp/x", "/home/ada/x"), b"/usr"),
+    )
+    assert (await job.finish()).outcome == Outcome(Cause.EXITED, 0)
+
+
+async def test_an_image_keeps_its_own_names_among_the_tripwires(wired, tmp_path):
+    make_root(root := tmp_path / "image/root")
+    root.with_name("variables").touch()
+    (root / "opt/tool").mkdir(parents=True)
+    (root / "root").mkdir(0o700)
+    links = dict.fromkeys(("/opt/tool", "/root/x", "/mnt/refs"), f"{WIRES}/1".encode())
+    image = {"launch": {"container": root.parent}, "container": Bundle("0" * 64, 0)}
+    for look, code in (("ls /opt/tool", 0), ("ls /mnt/refs; true", 1)):
+        assert (await (await wired(look, links, **image)).finish()).outcome.exit_code == code

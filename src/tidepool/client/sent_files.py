@@ -19,12 +19,13 @@ _PLACES = {"open": [(0, 0)], "os.remove": [(0, 1)], "os.rename": [(0, 2), (1, 3)
 
 
 class SentFiles:
-    """Those below `root`, which stands for the folder `home`."""
+    """Those below `root`, which stands for the folder `home`, or else just `files`."""
 
-    def __init__(self, root: str, placeholders: Iterable[str] = ()) -> None:
+    def __init__(self, root: str, files: Iterable[str] | None = None) -> None:
         self._root, self._depth = root, 0
-        self._sent = {os.path.join(folder, name) for folder, _, names in os.walk(root) for name in names}
-        self._sent.difference_update(placeholders)
+        if files is None:
+            files = (os.path.join(folder, name) for folder, _, names in os.walk(root) for name in names)
+        self._sent = set(files)
         self._copies: dict[str, str] = {}
         sys.addaudithook(self._on_event)
 

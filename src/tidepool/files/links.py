@@ -29,7 +29,7 @@ class Way(NamedTuple):
 class Links:
     """`read` gives the target of one of the `paths`, or None if it is no link.
 
-    `home` is the folder that the tree's own links know it as, if there is one.
+    `home` is the folder that the tree's own links know it as, if there is one. It may be the root.
     """
 
     def __init__(
@@ -60,7 +60,9 @@ class Links:
             name = ahead.pop()
             if name in (b"", b".") or (name == b".." and at == _ROOT):
                 continue
-            if at == _ROOT:
+            if at == _ROOT and self._home == _ROOT:
+                at, ahead = b"", [*ahead, name]
+            elif at == _ROOT:
                 if _ROOT + name != self._home:
                     outside = normpath(_ROOT + b"/".join([name, *reversed(ahead)]))
                     if not (self._home and (outside + b"/").startswith(self._home + b"/")):
@@ -73,6 +75,8 @@ class Links:
                 at = parent_of(at) if at else _ROOT
             else:
                 path = at + b"/" + name if at else name
+                if path not in self._paths and self._home == _ROOT:
+                    return Way(passed, outside=normpath(_ROOT + b"/".join([path, *reversed(ahead)])))
                 if path not in self._paths or hops > MAX_HOPS:
                     return Way(passed)
                 passed.append(path)

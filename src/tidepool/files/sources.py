@@ -153,10 +153,10 @@ def _replace_outward_links(
             raise too_large(f"links within links lead to {str(target)!r} over {MAX_NESTED_COPIES:,} times")
         for folder in target.parents:
             if not link.is_relative_to(folder):
-                _require_shared(link, folder, folder.stat())
+                require_shared(link, folder, folder.stat())
         for inner, found in _expand(cursor, os.fsdecode(path), link):
             if stat.S_ISREG(found.status.st_mode) or stat.S_ISDIR(found.status.st_mode):
-                _require_shared(link, found.place.root / os.fsdecode(found.place.path), found.status)
+                require_shared(link, found.place.root / os.fsdecode(found.place.path), found.status)
             chosen[inner] = found
             sent.add(_Sent.of(inner, found.status))
             if is_link(found):
@@ -172,7 +172,7 @@ def _works_in_every_job(way: Way) -> bool:
     return way.leaves_for(*SOFTWARE, "/dev", "/proc")
 
 
-def _require_shared(link: Path, path: Path, status: os.stat_result) -> None:
+def require_shared(link: Path, path: Path, status: os.stat_result) -> None:
     """A link that came in an archive, or among a job's results, must not give away a key."""
     shared = stat.S_IXGRP | stat.S_IXOTH if stat.S_ISDIR(status.st_mode) else stat.S_IRGRP | stat.S_IROTH
     if not status.st_mode & shared:

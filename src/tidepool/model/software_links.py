@@ -38,7 +38,7 @@ class SoftwareLink(NamedTuple):
         )
 
     def is_below(self, folder: str) -> bool:
-        return self.path.startswith(f"{folder}/")
+        return self.path.startswith(f"{folder.rstrip('/')}/")
 
 
 def is_plain(path: str) -> bool:

@@ -74,6 +74,7 @@ class Plan:
     init: str  # the module of process 1
     order: tuple[object, ...]  # the arguments of its `main`
     read_only: dict[str, Path] = field(default_factory=dict)
+    last_options: list[str] = field(default_factory=list)  # once all else is in place
 
 
 def due_path(launch: Launch) -> Path:
@@ -105,8 +106,8 @@ def environment(launch: Launch) -> dict[str, str]:
         "TIDEPOOL_BACKGROUND_REPORT": os.devnull,
         "TIDEPOOL_SAFE_POINT": f"{CONTROL}/{OFFER_PATH}",
     }
-    if launch.spec.workdir:
-        fixed[work.VARIABLE] = launch.spec.workdir
+    if launch.spec.workdir or launch.spec.folders:
+        fixed[work.VARIABLE] = launch.spec.work
     return defaults | machine.environment(_size_seen(launch), own) | fixed
 
 
@@ -181,7 +182,7 @@ class Command(ExitStack):
         directory = shown.pop(WORK)
         for at, source in shown.items():
             options += ["--bind" if at in plan.writable else "--ro-bind", str(source), at]
-        options += _work_mount(launch.spec, directory, plan.writable)
+        options += _work_mounts(launch.spec, directory, plan.writable)
         options += [word for device in map(str, launch.devices) for word in ("--dev-bind", device, device)]
         options += _software_links(launch, shown)
         for path, content in _small_files(launch, name).items():
@@ -194,6 +195,7 @@ class Command(ExitStack):
         ):  # each seeks a user's packages under its name
             options += ["--symlink", ours, f"{OWN_FILES}/lib/{other}"]
         options += ["--symlink", machine.LOOPBACK, "/sys/class/net/lo"]
+        options += plan.last_options
         options += [
             "--remount-ro",
             "/dev",
@@ -205,6 +207,7 @@ class Command(ExitStack):
                 [*options, "--cap-add", "CAP_SYS_ADMIN"], launch.container, image
             )
         options = ["--setenv", work.VARIABLE, launch.spec.work, *_host_mounts(), *options]
+        options = ["--setenv", work.MOUNTS_VARIABLE, "\n".join(launch.spec.folders), *options]
         packed = self._pass(b"".join(os.fsencode(word) + b"\0" for word in options))
         order = self._pass(_order(launch, plan))
         init = [PYTHON, "-I", "-S", "-c", own_files.RUN_INIT, order, *map(str, job_ends)]
@@ -217,14 +220,26 @@ class Command(ExitStack):
         return str(file)
 
 
-def _work_mount(spec: JobSpec, source: Path, writable: dict[str, Path]) -> list[str]:
-    """It comes last, as it may lie in a scratch folder."""
-    path = PurePosixPath(at := spec.work)
-    for top in filter(path.is_relative_to, SCRATCH):
-        way = (each.relative_to(top) for each in (*path.parents[::-1], path) if each.is_relative_to(top))
-        if any(os.path.islink(writable[top] / each) for each in way):  # bubblewrap would follow it out
-            raise container.BadImage(f"there is a link on the way to its directory, {at}")
-    return ["--bind", str(source), at, *(("--symlink", f"{at}/", work.LINK) if spec.workdir else ())]
+def _work_mounts(spec: JobSpec, source: Path, writable: dict[str, Path]) -> list[str]:
+    """They come last, as they may lie in a scratch folder."""
+    words = []
+    for number, at in enumerate(spec.mounts):
+        path = PurePosixPath(at)
+        for top in filter(path.is_relative_to, SCRATCH):
+            way = (each.relative_to(top) for each in (*path.parents[::-1], path) if each.is_relative_to(top))
+            if any(os.path.islink(writable[top] / each) for each in way):  # bubblewrap would follow it out
+                raise container.BadImage(f"there is a link on the way to its directory, {at}")
+        part = path.relative_to(spec.work)
+        for folder in (writable[WORK] / each for each in (*part.parents[::-1], part)[1:]):
+            if not os.path.lexists(folder):
+                folder.mkdir()
+                give_to_jobs(folder)
+            elif folder.is_symlink() or not folder.is_dir():
+                raise container.BadImage(f"there is a link or a file on the way to its folder {at}")
+        words += ["--bind", str(source / part), at]
+        if spec.workdir or spec.folders:
+            words += ["--symlink", f"{at}/", f"{work.LINK}{number or ''}"]
+    return words
 
 
 def _order(launch: Launch, plan: Plan) -> bytes:
@@ -316,7 +331,7 @@ def _host_mounts() -> list[str]:
 
 def _software_links(launch: Launch, shown: dict[str, Path]) -> list[str]:
     """Those in the folders that the job may write are there already."""
-    writable = (launch.spec.work, *SCRATCH)
+    writable = (*launch.spec.mounts, *SCRATCH)
     links = [link for link in launch.spec.software_links if not any(map(link.is_below, writable))]
     read_only = {at: (real, shown[at]) for at, real in _shown(launch).items()}
     hosts = {} if launch.container else {at: (Path(at), Path(at)) for at in SOFTWARE}

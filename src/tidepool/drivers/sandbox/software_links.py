@@ -18,7 +18,7 @@ def lay_links(links: Iterable[SoftwareLink], folder: Path, seen_at: str) -> None
     """In a folder that the job may write. Whatever it has there already stays."""
     for link in links:
         if link.is_below(seen_at):
-            *parents, name = link.path[len(seen_at) + 1 :].encode().split(b"/")
+            *parents, name = map(str.encode, PurePosixPath(link.path).relative_to(seen_at).parts)
             with suppress(FileExistsError, NotADirectoryError, PermissionError), Cursor(folder) as cursor:
                 for parent in parents:
                     with suppress(FileExistsError):

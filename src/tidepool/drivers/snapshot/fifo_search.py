@@ -2,6 +2,7 @@
 
 import ctypes
 import errno
+import glob
 import os
 import re
 import stat
@@ -11,7 +12,7 @@ from contextlib import contextmanager
 from typing import NamedTuple
 
 from tidepool.drivers.sandbox.init import work
-from tidepool.model.job_paths import SCRATCH, WORK
+from tidepool.model.job_paths import DECOY, SCRATCH, WORK
 
 _EMPTY_PATH, _INODE_AND_BIRTH = 0x1000, 0x900
 _OPENAT2, _RESOLVE_IN_ROOT = 437, 0x10
@@ -64,7 +65,7 @@ def all_paths(thread: int) -> Iterator[bytes]:
     while pending:
         with os.scandir(root + pending.pop()) as entries:
             for entry in entries:
-                if entry.is_dir(follow_symlinks=False):
+                if entry.is_dir(follow_symlinks=False) and entry.name != DECOY.encode():
                     pending.append(entry.path[len(root) :])
                 elif not entry.is_file(follow_symlinks=False) and stat.S_ISFIFO(os.lstat(entry).st_mode):
                     yield entry.path[len(root) :]
@@ -88,7 +89,7 @@ def _look_up(thread: int, path: bytes) -> int:
 
 def _tops(root: bytes) -> list[bytes]:
     """A directory that lies in a scratch folder is found there."""
-    link = root + work.LINK.encode()
-    own = os.fsdecode(os.readlink(link)) if os.path.islink(link) else WORK
-    is_nested = own.startswith(tuple(f"{top}/" for top in SCRATCH))
-    return [os.fsencode(top) for top in (SCRATCH if is_nested else (own, *SCRATCH))]
+    links = glob.glob(root + work.LINK.encode() + b"*")
+    own = [os.fsdecode(os.readlink(link)) for link in links] or [WORK]
+    nested = tuple(f"{top}/" for top in SCRATCH)
+    return [os.fsencode(top) for top in (*own, *SCRATCH) if not top.startswith(nested)]

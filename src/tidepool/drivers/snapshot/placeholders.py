@@ -67,6 +67,10 @@ def _make(folder: int, name: bytes, unsent: Unsent) -> None:
         os.mkdir(name, dir_fd=folder)
         os.chmod(name, unsent.mode & 0o777 | 0o300, dir_fd=folder)
         return
+    if stat.S_ISLNK(unsent.mode):
+        os.symlink(unsent.target, name, dir_fd=folder)
+        os.utime(name, (unsent.modified,) * 2, dir_fd=folder, follow_symlinks=False)
+        return
     file = os.open(name, os.O_WRONLY | os.O_CREAT | os.O_EXCL, dir_fd=folder)
     try:
         os.ftruncate(file, unsent.size)

@@ -1,6 +1,7 @@
 """The agent's side of the talk with a snapshot sandbox's process 1."""
 
 import asyncio
+from collections.abc import Callable
 from contextlib import suppress
 
 from tidepool import linux, process_tree
@@ -30,10 +31,11 @@ class SnapshotRun(Run):
         cgroup: JobCgroup | None,
         started: asyncio.Event,
         tails: Logs,
+        before_start: Callable[[int], None],
     ) -> None:
         """It sets `started` once the job runs, whether afresh or restored."""
         super().__init__(command, launch, cgroup)
-        self._started, self._tails = started, tails
+        self._started, self._tails, self._on_ready = started, tails, before_start
         self._answer: asyncio.Future[tuple[str, str]] | None = None
         self._has_ended = self._is_signalled = self._is_dumping = False
 
@@ -117,7 +119,7 @@ class SnapshotRun(Run):
         return super()._gives_way_now(pid) and not (self._is_dumping and pid == self._process.pid)
 
     async def _before_start(self, init: int) -> None:
-        pass
+        self._on_ready(init)
 
     def _take_in(self, kind: str, text: str) -> bool:
         if kind in _ANSWERS:

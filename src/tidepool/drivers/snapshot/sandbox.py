@@ -249,7 +249,9 @@ class SnapshotSandbox(Life[SnapshotRun]):
             with await asyncio.to_thread(self._command, self._host_name, channels.job_ends) as command:
                 if self._verdict:
                     return self._verdict
-                self._run = SnapshotRun(command, self._launch, self._cgroup, self._started, self._logs)
+                self._run = SnapshotRun(
+                    command, self._launch, self._cgroup, self._started, self._logs, self._before_start
+                )
                 outcome = self._memory.explained(await self._watch(self._run))
         except NoEngine as error:
             return Outcome(Cause.HOST_FAULT, detail=str(error))
@@ -265,10 +267,16 @@ class SnapshotSandbox(Life[SnapshotRun]):
         return outcome
 
     def _command(self, saved_name: str, output: list[int]) -> bubblewrap.Command:
+        return bubblewrap.Command(self._bwrap, self._launch, output, self._plan(saved_name))
+
+    def _plan(self, saved_name: str) -> bubblewrap.Plan:
         layout = plan.plan(self._launch, saved_name or machine.new_name(), restores=bool(saved_name))
         if locales := self._host_files.locales():
             layout.read_only[LOCALES] = locales
-        return bubblewrap.Command(self._bwrap, self._launch, output, layout)
+        return layout
+
+    def _before_start(self, init: int) -> None:
+        """While process 1 waits."""
 
     def _look_over(self, run: SnapshotRun, limits: Watch) -> Outcome | None:
         """In mid-restore, pages may be in two places."""

@@ -5,8 +5,11 @@ import os
 
 from tidepool.drivers.interface import Frozen
 from tidepool.drivers.sandbox import bubblewrap
+from tidepool.drivers.sandbox.guards.watch import Watch
 from tidepool.drivers.snapshot import placeholders
+from tidepool.drivers.snapshot.run import SnapshotRun
 from tidepool.drivers.snapshot.sandbox import SnapshotSandbox
+from tidepool.drivers.snapshot.tripwires import Tripped, Tripwires
 from tidepool.model.errors import TidepoolError
 from tidepool.model.job import Cause, Outcome
 from tidepool.tasks import in_thread
@@ -18,6 +21,7 @@ class WatchedSandbox(SnapshotSandbox):
     """A capture opens every file, so the watch is deaf from a `freeze` to its `resume`."""
 
     _placeholders: placeholders.Watch | None = None
+    _wires: Tripwires | None = None
     _is_deaf = _has_ended = False
 
     async def freeze(self) -> Frozen | None:
@@ -44,11 +48,24 @@ class WatchedSandbox(SnapshotSandbox):
         try:
             if placeholders.lay_out(work):
                 bubblewrap.give_to_jobs(work)
-            self._placeholders = placeholders.Watch(work)
+            self._wires, self._placeholders = Tripwires(self._launch), placeholders.Watch(work)
         except (ValueError, TidepoolError) as error:
             self._verdict = self._verdict or Outcome(
                 Cause.CANNOT_START, 127, f"its unsent files cannot be laid out: {error}"
             )
+
+    def _plan(self, saved_name: str) -> bubblewrap.Plan:
+        plan = super()._plan(saved_name)
+        if self._wires:
+            plan.last_options.extend(self._wires.options())
+        return plan
+
+    def _before_start(self, init: int) -> None:
+        if self._wires:
+            self._wires.hold(init)
+
+    def _look_over(self, run: SnapshotRun, limits: Watch) -> Outcome | None:
+        return super()._look_over(run, limits) or self._judge_wires()
 
     async def _run_once(self) -> Outcome:
         self._listen()
@@ -65,6 +82,8 @@ class WatchedSandbox(SnapshotSandbox):
         watch, self._placeholders = self._placeholders, None
         if watch:
             watch.close()
+        if self._wires:
+            self._wires.close()
         super()._clear_away()
 
     def _listen(self) -> None:
@@ -93,5 +112,15 @@ class WatchedSandbox(SnapshotSandbox):
             path = os.path.join(self._launch.spec.work, str(used)).encode(errors="replace").decode()
             return Outcome(Cause.EXITED, 1, f"it used {path!r}, which was not sent. Declare it as an input")
         except (placeholders.LostEvents, OSError, TidepoolError):
+            return _UNWATCHED
+        return self._judge_wires() if is_still else None
+
+    def _judge_wires(self) -> Outcome | None:
+        try:
+            if self._wires:
+                self._wires.check()
+        except Tripped as why:
+            return Outcome(Cause.EXITED, 1, f"{why}. Declare what it needs there as an input")
+        except OSError:
             return _UNWATCHED
         return None

@@ -36,6 +36,8 @@ static bool is_watched(const char *path, const struct stat *its, int flags)
 
 static int take_if_watched(const char *path, const struct stat *its, int kind, struct FTW *place)
 {
+	if (!strcmp(path + place->base, ".tidepool-not-sent")) /* DECOY in model/job_paths.py */
+		return FTW_SKIP_SUBTREE;
 	return kind != FTW_NS && is_watched(path, its, IN_DONT_FOLLOW) && (watched.path = xstrdup(path));
 }
 
@@ -64,7 +66,7 @@ static int find_watched(unsigned device, ino_t inode, FhEntry *handle)
 	watched.device = device, watched.inode = inode, watched.handle = handle;
 	learn_workdir();
 	for (int i = 0; i < ARRAY_SIZE(jobs_folders); i++)
-		if (nftw(jobs_folders[i], take_if_watched, 16, FTW_PHYS) > 0)
+		if (nftw(jobs_folders[i], take_if_watched, 16, FTW_PHYS | FTW_ACTIONRETVAL) > 0)
 			return handle->path = watched.path, 0;
 	if (is_deleted_and_held())
 		return 0;

@@ -105,7 +105,7 @@ class JobFiles:
     def _walk(self, path: bytes, stack: ExitStack) -> int:
         """Follows links as the job would. Above its own folders the way has names, but no handles."""
         ahead, steps = path.split(b"/")[::-1], 0
-        way: list[tuple[bytes, int | None]] = [(b"", None)]
+        way: list[tuple[bytes, int | None]] = [(b"", self._open_root(b"/", stack))]
         while ahead:
             if (name := ahead.pop()) in (b"", b"."):
                 continue

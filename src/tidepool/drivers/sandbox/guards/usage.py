@@ -265,7 +265,7 @@ def _deleted_but_mapped(launch: Launch, pids: list[int]) -> Iterator[Entry]:
     """Only root may ask such a file's size. Otherwise it is taken to be full as far as it is mapped."""
     ends: dict[tuple[int, int], int] = {}
     work = launch.spec.work
-    tops = "|".join(map(re.escape, (work, *SCRATCH_FOLDERS.values()))).encode()
+    tops = "|".join(map(re.escape, (*launch.spec.mounts, *SCRATCH_FOLDERS.values()))).encode()
     for pid in pids:
         with suppress(OSError):
             for start, end, offset, inode, top in re.findall(_DELETED_MAPPING % tops, _maps(pid)):

@@ -71,7 +71,7 @@ class Watch:
         if not launch.memory_room:
             launch.use.written = launch.use.ended_written + usage.written(pids)
             is_young = self._age() < MAPPING_SECONDS
-            launch.use.mapped = usage.mapped_for_writing(pids, launch.spec.work) if is_young else 0
+            launch.use.mapped = usage.mapped_for_writing(pids, launch.spec.mounts[0]) if is_young else 0
         return verdict or self.check_host() or (self._set_gap() if pids else None)
 
     def check_host(self) -> Outcome | None:

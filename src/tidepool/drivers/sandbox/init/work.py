@@ -5,6 +5,8 @@ import os
 from tidepool.model.job_paths import SCRATCH, WORK
 
 VARIABLE = "TIDEPOOL_WORK"  # which a job has too, if it has a `workdir`
-LINK = "/run/tidepool-files/work"  # to that, for the agent and for engine/edits/inotify.h
+MOUNTS_VARIABLE = "TIDEPOOL_MOUNTS"
+LINK = "/run/tidepool-files/work"  # to the first mount, for engine/edits/inotify.h. The rest add a number.
 FOLDER = os.environ.get(VARIABLE, WORK)
-WRITABLE = (FOLDER, *SCRATCH)  # it is first, as it may lie within another
+MOUNTS = (os.environ.get(MOUNTS_VARIABLE) or FOLDER).split("\n")
+WRITABLE = (*MOUNTS, *SCRATCH)  # those are first, as they may lie within these

@@ -8,6 +8,7 @@ from tidepool.drivers.sandbox.init.inotify import ACCESS, NO_LINKS, OPEN, Inotif
 from tidepool.drivers.sandbox.init.procfs import live_pids, read_proc
 
 PLACES = work.WRITABLE
+_OWN = tuple(f"{top}/" for top in work.MOUNTS)
 MAX_WATCHED = 4096  # the kernel's limit is shared with other jobs
 TICK_SECONDS = 0.01  # a file's time may lag by that
 
@@ -83,7 +84,7 @@ def program_of(pid: str) -> "list[bytes]":
     try:
         with open(f"/proc/{pid}/cmdline", "rb") as file:
             words = file.read().split(b"\0")
-        if os.readlink(f"/proc/{pid}/exe").startswith(f"{work.FOLDER}/") and b"/bin/" not in words[0]:
+        if os.readlink(f"/proc/{pid}/exe").startswith(_OWN) and b"/bin/" not in words[0]:
             return words[:1]
     except OSError:
         return []
@@ -143,8 +144,8 @@ def unappended_log(link: str) -> str:
     _, _, pid, _, number = link.split("/")
     flags = int(b"".join(read_proc(pid, f"fdinfo/{number}").split()[3:4]) or b"0", 8)
     is_log = flags & (os.O_ACCMODE | os.O_APPEND) == os.O_WRONLY
-    is_own = is_log and (path := _target(link)).startswith(f"{work.FOLDER}/")
-    return "/work" + path.removeprefix(work.FOLDER) if is_own else ""
+    is_own = is_log and (path := _target(link)).startswith(_OWN)
+    return "/work" + path.removeprefix(work.FOLDER.rstrip("/")) if is_own else ""
 
 
 def _target(link: str) -> str:

@@ -5,7 +5,7 @@ import os
 
 from tidepool.drivers.sandbox.init import work
 from tidepool.drivers.snapshot.identity.shim import Shim
-from tidepool.model.job_paths import SOFTWARE
+from tidepool.model.job_paths import DECOY, SOFTWARE
 
 TYPE_CHECKING = False  # importing `typing` would slow every start
 if TYPE_CHECKING:
@@ -39,7 +39,8 @@ def mount_points() -> list[bytes]:
 
 def read_only_trees(mounts: list[bytes]) -> list[bytes]:
     """The job's software and data, and the sandbox's own few files. The host's is too large to walk."""
-    others = [*WRITABLE, *_LIVE, *HOSTS]
+    decoys = (path for path in mounts if path.endswith(DECOY.encode()))  # a listing from records stamps none
+    others = [*WRITABLE, *_LIVE, *HOSTS, *decoys]
     return [path for path in mounts if not is_under(path, others) and os.path.isdir(path)]
 
 

@@ -9,6 +9,7 @@ import stat
 from tidepool.drivers.sandbox.init import work
 from tidepool.drivers.snapshot.init.job import Job, Process, read
 from tidepool.drivers.snapshot.init.part import Part, passing
+from tidepool.model.job_paths import DECOY
 
 DELETED = " (deleted)"
 TOPS = tuple(f"{top}/" for top in work.WRITABLE)
@@ -86,7 +87,7 @@ class _Names:
             found = self._by_top[top] = {}
             for folder in (folders := [top]):
                 for entry in os.scandir(folder):
-                    if entry.is_dir(follow_symlinks=False):
+                    if entry.is_dir(follow_symlinks=False) and entry.name != DECOY:
                         folders.append(entry.path)
                     else:
                         found[entry.inode()] = entry.path

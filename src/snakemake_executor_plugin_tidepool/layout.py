@@ -1,0 +1,254 @@
+"""What a Snakemake job finds at each of home's paths. See journal/unsent-files.md.
+
+Opening a name that is absent leaves no trace. So each name is sent, a placeholder, or behind a tripwire.
+"""
+
+import os
+import shlex
+import stat
+from collections import Counter
+from contextlib import suppress
+from functools import cache
+from pathlib import Path
+
+from snakemake_executor_plugin_tidepool.in_job import OWN, survey
+from snakemake_executor_plugin_tidepool.paths import follow, is_in, outermost
+from tidepool.client import Code, TidepoolError
+from tidepool.files.sources import require_shared
+from tidepool.model import workdirs
+from tidepool.model.job_paths import DECOY, SCRATCH
+from tidepool.model.spec import NO_CONTAINER, JobSpec
+from tidepool.model.unsent import MOST_DECOYS, MOST_LINKS, MOST_WIRES, WIRES, Outside, Unsent
+
+MOST_OTHER_NAMES = 100_000  # in folders that nothing was seen to use
+MANY = 100  # folders in one, which then share a tripwire
+_NEVER_LISTED = (".snakemake", "__pycache__")
+_SYSTEMS = ("var", "run", "tmp", "boot", "lost+found", "usr", "etc", "proc", "sys", "dev")
+_SYSTEMS_IN_VAR = ("lib", "cache", "log", "tmp", "run", "lock", "spool", "mail", "db", "empty")
+_ROOT = Path("/")
+
+
+class Layout:
+    """Tell it what the job needs, and then call `finish`. It keeps real paths, and the links to them."""
+
+    def __init__(self, spec: JobSpec) -> None:
+        self._objection = cache(lambda path: workdirs.objection(spec, str(path)))
+        self._images = set() if spec.container == NO_CONTAINER else {Path("/opt")}
+        self._passed: set[Path] = set()
+        self._used: set[Path] = set()  # folders that are listed
+        self._tops: set[Path] = set()  # and those that are listed with all below them
+        self._sent: set[Path] = set()
+        self._made: set[Path] = set()
+        self._entries: dict[Path, list[os.DirEntry[str]]] = {}
+
+    def top_of(self, folder: Path) -> Path | None:
+        """The mount that would hold it. Not /opt or /home if less will do, as an image has those too."""
+        way = (*folder.parents[:-2][::-1], folder)
+        return next((each for each in way if not self._objection(each)), None)
+
+    def can_have(self, path: Path) -> bool:
+        """For one that is not declared, and so must not hide what an image has installed."""
+        real = Path(os.path.realpath(path))
+        is_the_images = is_in(real, self._images) and not is_in(Path.cwd(), self._images)
+        return bool(self.top_of(_folder_of(real))) and not is_the_images
+
+    def require(self, path: Path, is_made: bool = False) -> None:
+        folder = Path(os.path.realpath(path.parent if is_made else path))
+        if not self.top_of(folder := folder if is_made else _folder_of(folder)):
+            raise TidepoolError(
+                Code.INVALID,
+                f"A job has each file at its real path, and cannot have {path} in {folder}: "
+                f"{'it is the root' if folder == _ROOT else self._objection(folder)}. "
+                "Keep it in a folder of its own.",
+            )
+
+    def show(self, path: Path, is_whole: bool = False) -> None:
+        """Its name, with those beside it or in it."""
+        self._used.add(real := _folder_of(follow(path, self._passed)))
+        if is_whole:
+            self._tops.add(real)
+
+    def make(self, path: Path) -> Path:
+        """Returns its real path. A link that is there is replaced, and not followed."""
+        self._made.add(real := follow(path.parent, self._passed) / path.name)
+        self._used.add(real.parent)
+        return real
+
+    def send(self, path: Path) -> set[Path]:
+        """Returns its real path, and those of what its links lead to."""
+        found = set(waiting := [follow(path, self._passed)])
+        for real in waiting:
+            self._sent.add(real)
+            self._used.add(_folder_of(real))
+            for link in (Path(name) for name, seen in survey(str(real)).items() if stat.S_ISLNK(seen.mode)):
+                self._passed.add(link)
+                target = follow(link, self._passed)
+                if is_in(target, found) or link.is_relative_to(target) or not self.can_have(target):
+                    continue
+                self._used.add(_folder_of(target))
+                if _is_shared(link, target):
+                    found.add(target)
+                    waiting.append(target)
+        return found
+
+    def finish(self, hidden: set[Path]) -> tuple[set[Path], list[Unsent], Outside, tuple[str, ...]]:
+        """What to send, which holds no link, then all other names, and the job's `folders`."""
+        self._used |= {each.parent for each in self._passed if len(each.parts) > 3}
+        self._used = {each for each in self._used if self.top_of(each) and not is_in(each, {Path(OWN)})}
+        sent = self._without_links(outermost(self._sent))
+        own = sent | (self._made - self._sent - self._passed)
+        hidden = {each.resolve() for each in hidden}
+        listed, partly = self._list(own, hidden)
+        while more := set(sorted(partly, key=lambda each: len(each.parts))[MOST_DECOYS // 2 :]) - self._tops:
+            self._tops |= more  # which then need no decoy
+            listed, partly = self._list(own, hidden)
+        mounts, outside = self._around(outermost(set(filter(None, map(self.top_of, listed)))), hidden)
+        above = {each for folder in listed for each in (folder, *folder.parents)}
+        listed = {each for each in above if not is_in(each, own) and ".snakemake" not in each.parts}
+        names = {str(each) for each in listed | self._passed if each.parent in listed and each not in own}
+        owned = set(map(str, own))
+        for folder in (each for each in listed if is_in(each, mounts)):
+            names.update(each.path for each in self._in(folder) if each.path not in owned)
+        wires, unsent, wired = _Wires(outside), [], set[Path]()
+        inside = tuple(f"{each}/" for each in mounts)
+        for name in sorted(names - {"/"}):
+            with suppress(OSError):  # a temporary output has gone since
+                mode, size, target = (status := os.lstat(name)).st_mode, 0, b""
+                if stat.S_ISDIR(mode) and (path := Path(name)) in listed:
+                    mode = mode & ~0o7000 | 0o700 if os.access(name, os.R_OK) else stat.S_IFDIR | 0o300
+                elif not name.startswith(inside):
+                    continue
+                elif stat.S_ISDIR(mode) and is_in(path, hidden):
+                    mode = stat.S_IFDIR | 0o300
+                elif stat.S_ISDIR(mode):
+                    mode, target = stat.S_IFLNK, wires.to(path, len(self._in(path.parent)))
+                    wired.add(path.parent)
+                elif stat.S_ISLNK(mode) and not self._leads_to_scratch(Path(name)):
+                    target = os.readlink(os.fsencode(name))
+                else:  # a FIFO or a device is watched too
+                    mode = (status := os.stat(name)).st_mode & 0o777 | stat.S_IFREG
+                    size = status.st_size if stat.S_ISREG(status.st_mode) else 1
+                unsent.append(Unsent(os.fsencode(name)[1:], mode, size, int(status.st_mtime), target))
+        unsent += (Unsent(bytes(each / DECOY)[1:], stat.S_IFDIR | 0o755, 0, 0) for each in sorted(wired))
+        decoys = sorted(map(bytes, wired | {each.parent for each in outside} - {_ROOT}))
+        return (
+            sent,
+            unsent,
+            Outside(list(wires.folders), wires.links, decoys),
+            tuple(sorted(map(str, mounts))),
+        )
+
+    def _in(self, folder: Path) -> list[os.DirEntry[str]]:
+        if folder not in self._entries:
+            self._entries[folder] = []
+            with suppress(OSError), os.scandir(folder) as found:
+                self._entries[folder] = [each for each in found if each.name not in _NEVER_LISTED]
+        return self._entries[folder]
+
+    def _leads_to_scratch(self, link: Path) -> bool:
+        """To a file directly in /tmp, say, where the job has its own files and no tripwire."""
+        target = Path(os.path.realpath(link))
+        return str(target.parent) in SCRATCH and target.is_file()
+
+    def _without_links(self, paths: set[Path]) -> set[Path]:
+        """A bundle would have a copy for each, so a folder that holds a link is sent name by name."""
+        holders = {folder for each in self._passed if each.is_symlink() for folder in each.parents}
+        whole, waiting = set(), list(paths)
+        for path in waiting:
+            if path in holders:
+                self._used.add(path)
+                waiting += (e for e in path.iterdir() if not e.is_symlink() and (e.is_file() or e.is_dir()))
+            else:
+                whole.add(path)
+        return whole
+
+    def _list(self, own: set[Path], hidden: set[Path]) -> tuple[set[Path], set[Path]]:
+        """The used folders and all below the tops, through links. Then those whose folders are not listed."""
+        used = {each for folder in self._used for each in (folder, *folder.parents)}
+        listed, others, count = set(self._used), Counter[Path](), 0
+        waiting = [(each, each) for each in sorted(self._tops) if self.top_of(each)]
+        seen = set(self._tops)
+        for folder, branch in waiting:  # each with the first folder above it that is not used
+            if is_in(folder, own) or ".snakemake" in folder.parts:
+                continue
+            listed.add(folder)
+            if folder not in used:
+                others[branch] += len(self._in(folder))
+                if (count := count + len(self._in(folder))) > MOST_OTHER_NAMES:
+                    raise _too_many(others.most_common(1)[0][0])
+            for entry in (each for each in self._in(folder) if each.is_symlink() or each.is_dir()):
+                path = follow(Path(entry), passed := set[Path]())
+                if (is_in(path, hidden) and path not in used) or not self.can_have(path):
+                    continue
+                listed.update(e.parent for e in passed if len(e.parts) > 3 and self.top_of(e.parent))
+                if not os.path.isdir(path):
+                    listed.update([path.parent] if os.path.exists(path) else ())
+                elif path not in seen and not folder.is_relative_to(path):
+                    seen.add(path)
+                    waiting.append((path, path if folder in used else branch))
+        return listed, {each for folder in listed - seen for each in (folder, *folder.parents)} - seen
+
+    def _around(self, mounts: set[Path], hidden: set[Path]) -> tuple[set[Path], dict[Path, int]]:
+        """The mounts, some now higher, and the names in none, each with how many its folder has."""
+        in_var = (Path(each) for each in self._in(Path("/var")) if each.name not in _SYSTEMS_IN_VAR)
+        loose = (
+            *in_var,
+            *(Path(disk) for each in self._in(Path("/run/media")) for disk in self._in(Path(each))),
+        )
+        names = {each: 0 for each in loose if not any(mount.is_relative_to(each) for mount in mounts)}
+        for top in (Path(each) for each in self._in(_ROOT) if each.name not in _SYSTEMS):
+            if top.name[0] == "." or top in mounts or top in hidden:
+                continue
+            is_folder = not top.is_symlink() and os.access(f"{top}/", os.R_OK)
+            within = {each for each in mounts if each.is_relative_to(top)}
+            is_large = is_folder and max(len(self._in(top)), 10 * len(within)) > MANY
+            if within and is_large and not self._objection(top):
+                mounts = mounts - within | {top}
+            elif is_folder and (within or not is_large or self._objection(top)):
+                names |= dict.fromkeys(map(Path, self._in(top)), len(self._in(top)))
+            elif not within:
+                names[top] = 0
+        names = {k: n for k, n in names.items() if not (is_in(k, mounts | hidden) or self._objection(k))}
+        if len(names) > MOST_LINKS:
+            raise _too_many(max(names, key=names.__getitem__).parent)
+        return mounts, names
+
+
+class _Wires:
+    def __init__(self, outside: dict[Path, int]) -> None:
+        self.folders: dict[bytes, int] = {}
+        self.links = {
+            str(path): os.readlink(bytes(path)) if path.is_symlink() else self.to(path, count)
+            for path, count in sorted(outside.items())
+        }
+
+    def to(self, folder: Path, count: int) -> bytes:
+        """The target of the link that stands for it. `count` is of the names beside it."""
+        name = bytes(folder if count <= MANY else folder.parent / "*")
+        if name not in self.folders and len(self.folders) >= MOST_WIRES - 1:
+            name = b"a folder outside the project"
+        return f"{WIRES}/{self.folders.setdefault(name, len(self.folders))}".encode()
+
+
+def _folder_of(path: Path) -> Path:
+    return path if os.path.isdir(path) else path.parent
+
+
+def _is_shared(link: Path, target: Path) -> bool:
+    """A link that came in an archive must not give away a key, so such a target is a placeholder."""
+    above = (each for each in target.parents if not link.is_relative_to(each))
+    try:
+        for path in (*above, *map(Path, survey(str(target)))):
+            require_shared(link, path, path.lstat())
+    except (OSError, TidepoolError):
+        return False
+    return os.path.isfile(target) or os.path.isdir(target)
+
+
+def _too_many(largest: Path) -> TidepoolError:
+    return TidepoolError(
+        Code.TOO_LARGE,
+        "A job gets the name of each file in the project, so that it fails if it uses one that was not "
+        f"sent. There are too many, and the most are in {largest}. If the rules declare "
+        f"all that they use there, add --tidepool-hide {shlex.quote(os.path.relpath(largest))}",
+    )
