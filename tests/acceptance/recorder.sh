@@ -20,6 +20,8 @@ until [ -e "/tmp/finish-$TIDEPOOL_JOB" ]; do
         :
     elif [ -n "${ONE_SAVE:-}" ] && [ "$TIDEPOOL_EPOCH" = 1 ]; then
         [ "$lines" != 2 ] || exit 85
+    elif [ -e /tmp/stay ]; then
+        : >"/tmp/staying-$TIDEPOOL_EPOCH"
     elif [ -e "$TIDEPOOL_DUE" ]; then
         exit 85
     fi

@@ -105,8 +105,18 @@ def test_a_job_that_is_evicted_twenty_times_is_over_only_at_its_true_end(up):
         world.until(lambda: world.host(host).state == "reclaimed")
         world.run("host", "lend", world.node(host))
 
+    def lasting_processes(host):
+        """From an exit with 85 until its restart, a job has none to signal."""
+        if not world.snapshots:
+            for scratch in world.tmp_folders(host):
+                with suppress(FileNotFoundError):
+                    (scratch / "stay").touch()
+            answer = f"staying-{world.status(job).epoch}"
+            world.until(lambda: any((each / answer).exists() for each in world.tmp_folders(host)))
+        return world.job_processes(host)
+
     def shutdown_that_spares_the_agent(host):
-        for pid in world.job_processes(host):
+        for pid in lasting_processes(host):
             process_tree.send_signal(pid, signal.SIGTERM)
 
     def like_earlyoom(host):
@@ -115,7 +125,7 @@ def test_a_job_that_is_evicted_twenty_times_is_over_only_at_its_true_end(up):
                 return int(Path(f"/proc/{pid}/oom_score").read_text())
             return 0
 
-        process_tree.send_signal(max(world.job_processes(host), key=score), signal.SIGTERM)
+        process_tree.send_signal(max(lasting_processes(host), key=score), signal.SIGTERM)
 
     view = world.status(job, lambda view: view.state == "running")
     last = reclaim if world.snapshots else like_earlyoom  # which might pick the rehearsal of a snapshot
