@@ -54,7 +54,7 @@ def unsaved(world: World, users: Users, lines_then: dict[str, int]) -> list[str]
         if record.state is not JobState.RUNNING:
             found.append(f"{record.id} runs, and is said to be {record.state}")
         roomy = with_room(world, record.id, run.program.size)
-        labs = {each.desktop.lab for each in roomy if each is not run.machine and each.desktop.dialable}
+        labs = {each.desktop.lab for each in roomy if each is not run.machine}
         can_save = can_capture(world, run) and len(labs) > 1
         # A large copy may take that long to cross a thin uplink, but `status` must then say so.
         is_on_its_way = record.reason_code == Reason.SAVE_WAITS_FOR_LINK and record.id in crossing(world)
@@ -95,9 +95,7 @@ def unrepaired(world: World, users: Users) -> list[str]:
                 for each in world.machines.values()
                 if key in each.disk.written and key in each.disk.synced and not each.is_revoked
             ]
-            possible = [
-                each for each in with_room(world, record.id, record.saved.size) if each.desktop.dialable
-            ]
+            possible = with_room(world, record.id, record.saved.size)
             if (
                 len({each.desktop.lab for each in keepers})
                 == 1

@@ -123,14 +123,13 @@ class Duties:
     ) -> Iterator[str]:
         keepers, sending = self._keepers(record), self._busy_with_first_copies()
         for host in idle if record.epoch else (each for each in idle if each.desktop.campus not in sending):
-            can_fetch = host in keepers or any(host.is_dialable or each.is_dialable for each in keepers)
             is_better = run is None or not self._is_closing(host.node)
             if (
                 _suits(self._world, host, record, spec)
                 and not host.fails_restores
                 and fits(self._world, host, record, spec)
                 and is_better
-                and (can_fetch or not record.saved)
+                and (keepers or not record.saved)
             ):
                 what = f"{record.id} could have been {'moved' if run else 'started'} on {host.node}"
                 yield f"{what} after epoch {record.epoch}"
@@ -175,7 +174,7 @@ class Duties:
             roomy = [each for each in roomy if each.desktop.campus == record.campus]
             roomy = [each for each in roomy if not self._is_closing(each.node)]  # which comes after a far lab
             roomy = [each for each in roomy if not run or each.desktop.lab != run.machine.desktop.lab]
-        return {each.desktop.lab for each in roomy if each.is_dialable and not (run and each is run.machine)}
+        return {each.desktop.lab for each in roomy if not (run and each is run.machine)}
 
 
 def could_take(world: World, host: Machine, record: JobRecord, spec: JobSpec) -> bool:
@@ -208,7 +207,7 @@ def could_have_ended(world: World, users: Users) -> Iterator[str]:
     hosts = [
         each
         for each in world.machines.values()
-        if each.is_dialable and not (each.is_revoked or each.trouble or each.fails_restores)
+        if not (each.is_revoked or each.trouble or each.fails_restores)
     ]
     for record in audit.records(world, users):
         if record.state not in FINAL_STATES and not world.oracle.lineage.awaited_by(record.id):

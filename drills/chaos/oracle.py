@@ -445,7 +445,7 @@ class Oracle:
             fits = fits and self.can_start(other, host)
             # A new job that resumes another's snapshot is a restore too, and no other such goes before it.
             is_ahead = other.epoch > 0 or (other.campus == host.campus and not self.bound_to(new))
-            passed_over = fits and host.dialable and not other.faults and is_ahead
+            passed_over = fits and not other.faults and is_ahead
             require(not passed_over, "rule 13", f"{new.id} got a slot while {other.id} waited to be restored")
 
     def _seconds_to_cross(self, record: JobRecord, host: Desktop) -> float:

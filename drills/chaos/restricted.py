@@ -30,7 +30,7 @@ def restrict(users: Users, random: Random) -> None:
 async def cancel_homeless(world: World, users: Users) -> None:
     """Revocations spare the pool's last able hosts, but not those of each campus."""
     while True:
-        hosts = [each for each in world.machines.values() if each.is_dialable and not each.is_revoked]
+        hosts = [each for each in world.machines.values() if not each.is_revoked]
         for record in list(audit.records(world, users)):
             spec = world.oracle.lineage.spec_of(record.id)
             is_waiting = spec.campuses and record.state in (*WAITING, JobState.HELD)

@@ -72,7 +72,7 @@ class SnapshotFaults:
         while True:
             for record in list(audit.records(world, users)):
                 if record.state not in FINAL_STATES and not any(
-                    each.is_dialable and could_take(world, each, record, users.specs[record.id])
+                    could_take(world, each, record, users.specs[record.id])
                     for each in world.machines.values()
                     if not (each.is_revoked or each.trouble or each.fails_restores)
                 ):
