@@ -94,7 +94,7 @@ async def test_a_32_bit_transfer_that_is_held_is_carried_on(start, build, way, m
 async def test_a_thread_that_keeps_writing_never_sees_a_short_count(start, build):
     job = await start(MONITOR, work=build("write(2, data, SIZE) + usleep(0)", pause=60_000_000))
     outcome, _ = await freeze_at_each_offer(job)
-    assert job.stdout == "" and (outcome == Outcome(Cause.EXITED, 0) or outcome.cause is Cause.LOST)
+    assert (outcome, job.stdout) == (Outcome(Cause.EXITED, 0), "")
 
 
 @pytest.mark.parametrize(

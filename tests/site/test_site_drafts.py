@@ -6,6 +6,7 @@ from msgspec.structs import force_setattr, replace
 from drills.chaos.layout import MIB, Desktop, grid
 from tests.chaos.scripted import LONG, Pool
 from tidepool.model.fleet import CampusPlan, LabPlan
+from tidepool.model.host_messages import Persist
 
 HEAVY = replace(LONG, size=16 * MIB, delta_size=8 * MIB)
 THIN = (CampusPlan("north", labs=tuple(LabPlan(f"north-{lab}", 8 * MIB) for lab in "abc")),)
@@ -136,7 +137,7 @@ def test_a_job_that_loses_its_whole_lab_resumes_from_its_last_save(pool, job):
 
 
 def test_a_runner_that_was_only_cut_off_keeps_its_job_though_its_draft_was_saved(pool, job):
-    pool.run(3)  # with no work since the draft, a trial would rightly take over at once
+    pool.run(1)  # with no work since the draft, a trial would rightly take over at once
     runner, draft = pool.runner(job), record(pool, job).draft
     pool.cut([runner.node])
     pool.until(lambda: record(pool, job).checkpoint == draft)
@@ -174,9 +175,12 @@ def test_a_job_goes_on_saving_after_every_copy_of_its_overdue_draft_has_rotted(p
     stop_safe_points(pool, job)
     pool.run(3)
     key = (job, record(pool, job).draft)
-    for machine in pool.oracle.keepers(key):
-        machine.corrupt(key)
+    [peer] = having(pool, key)
+    peer.agent.obey(Persist(*key))  # only what is on a disk can rot
+    pool.until(lambda: pool.oracle.keepers(key) == having(pool, key) == [peer])
+    peer.corrupt(key)
     pool.run(400)
+    assert pool.reached["a rotten copy was found"] and record(pool, job).checkpoint != key[1]
     assert "no two hosts" not in pool.status(job).reason
     force_setattr(pool.starts(job)[0].program, "safe_every", 1)
     pool.until_saved(job, 60)

@@ -37,7 +37,7 @@ def test_both_hops_of_a_save_go_at_once():
     pool = thin_pool(3, 1)
     job = pool.submit(LARGE)
     pool.until(lambda: any(each.agent.peers.sessions for each in pool.machines.values()))
-    pool.until_saved(job, 1.1 * COPY_SECONDS)
+    pool.until_saved(job, 1.05 * COPY_SECONDS)
     pool.finish(job)
 
 

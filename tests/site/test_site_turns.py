@@ -57,7 +57,8 @@ def test_a_job_of_several_cores_gets_them_before_small_new_jobs(why):
 @pytest.mark.parametrize("why", ["lost", "drained"])
 @pytest.mark.parametrize("campus", ["north", "south"])
 def test_the_disk_that_is_kept_for_a_job_includes_its_copys(why, campus, monkeypatch):
-    monkeypatch.setattr("drills.chaos.worker.Worker._has_room_to_capture", lambda _: True)  # in memory
+    if why == "drained":  # a real host holds so small a delta in memory. A simulated one wants disk for all.
+        monkeypatch.setattr("drills.chaos.worker.Worker._has_room_to_capture", lambda _: True)
     first = Desktop("a", "north", "north-lab", slots=8, spare_disk=(320 - 8 * 128) * MIB)
     second = dataclasses.replace(first, name="b", campus=campus, lab=f"{campus}-lab")
     far_stores = (Desktop(f"far{n}", "south", f"far{n}-lab", architecture="none") for n in (1, 2))
