@@ -77,7 +77,8 @@ class SnapshotFaults:
                     if not (each.is_revoked or each.trouble or each.fails_restores)
                 ):
                     world.note("a host was added for a job that had none", record.id)
-                    campus, bound = world.layout.campuses[-1], world.oracle.bound_to(record)
+                    allowed = world.oracle.lineage.spec_of(record.id).campuses or world.layout.campuses
+                    campus, bound = allowed[-1], world.oracle.bound_to(record)
                     platform = bound if bound and bound.os else PLATFORM
                     name, lab = world.new_id(f"{campus}-added"), f"{campus}-new"
                     await self._faults._enrol(
