@@ -41,17 +41,16 @@ def test_a_full_peer_is_sent_nothing_and_takes_copies_again_once_it_has_room(up)
 
 
 def test_status_says_when_the_runner_has_no_room_for_a_snapshot(up):
-    world = up(labs=[RUNNER + '\ndisk = "516MB"', "", ""])
-    neighbour = world.submit(
-        "--label", "runner", "--disk", "256MB", "--checkpoint=exit", "--", "sleep", "1000"
-    )
+    """The jobs are too small to lend memory, or the capture could borrow what they leave unused."""
+    world = up(labs=[RUNNER + '\ndisk = "516MB"\nmemory = "256MB"', "", ""])
+    flags = ("--label", "runner", "--disk", "256MB", "--memory", "128MB")
+    neighbour = world.submit(*flags, "--checkpoint=exit", "--", "sleep", "1000")
     world.status(neighbour, lambda view: view.state == "running")
-    job = world.record(
-        "--label", "runner", "--disk", "256MB", BALLAST=220 * MIB
-    )  # too much to hold in memory
+    job = world.record(*flags, BALLAST=220 * MIB)  # too much to hold in memory
     reason = world.status(job, lambda view: "cannot save it" in view.reason).reason
     assert "lab1-host1" in reason
     assert "does not fit" in reason
+    assert not world.status(job).saved_checkpoint
     world.run("cancel", neighbour)
     world.status(job, lambda view: view.saved_checkpoint and not view.reason)
 
