@@ -76,8 +76,10 @@ The whole days, all at weekends, lost 8.2 to 10.2%.
 Jobs of 8 GB lose 6.9% on the abrupt target pool, and 8.1% on the mixed one.
 Under a backlog the server loses 13.7% over a day, with a goodput of 93%. Tidepool's runs covered only six night hours each, before the reboot: 7.9%, nearly all for room, and 93%.
 
-**At full size** only the server has a figure so far: 5.8% over the first 38 hours of seed 61207, with 2.06 points redone and 2.71 for room. That is near its twin's.
-But there the lab of 300 took 231 jobs, and the median one found no room until the power came back. The twin does not show that.
+**At full size** only the server has whole weeks: 4.64 and 4.66%, on seeds 61207 and 61208. The third seed was stopped. A third less is 3.1%, so the target of 3% is the stricter.
+It redoes 1.70 points and waits 2.07 for room. Classes cost it 1.95, the reboot 0.96 and churn 0.76. Its jobs of 8 GB lose 9.0%, and the rarest CPU class 7.0.
+The lab of 300 took about 600 jobs each time, and the median one found no room until the power came back. The twin does not show that.
+Tidepool's own run at that size covered only two hours of an evening, which say nothing of the week.
 
 ## The simulator's speed
 
@@ -85,7 +87,7 @@ The twin was meant to run in a few minutes, and a weekday of it takes about 20. 
 A profile found nothing cheap: four fifths of the time is the controller's and hosts' own cores, spread over hundreds of functions, and those are compiled already.
 The server's baseline searched every free slot again for each waiting job. It now remembers a failed search until room comes free, with the same results.
 
-At full size a core filled the pool at 4 to 16 minutes a simulated hour, and held 17,000 jobs in 755 MiB. So a week should take over 45 core hours, and none has finished yet.
+At full size a core filled the pool at 4 to 16 minutes a simulated hour, and held 17,000 jobs in 755 MiB. So a week should take over 45 core hours, and none of Tidepool's has finished.
 
 ## Where the next changes go
 
