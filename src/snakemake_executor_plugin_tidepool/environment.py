@@ -1,5 +1,6 @@
 """Gives jobs the Snakemake that is running, with whatever is installed beside it."""
 
+import os
 import sys
 import sysconfig
 import tempfile
@@ -40,3 +41,10 @@ def _scripts() -> Iterator[tuple[str, bytes]]:
         with path.open("rb") as file:
             if (first := file.readline(4096)).startswith(b"#!") and b"python" in first:
                 yield path.name, b"#!/usr/bin/env python\n" + file.read()
+
+
+def editable_folders(software: str) -> set[Path]:
+    """Those that its `.pth` files add to Python's path from outside it."""
+    files = Path(software).glob("lib/python*/site-packages/*.pth")
+    lines = (line.rstrip() for file in files for line in os.fsdecode(file.read_bytes()).splitlines())
+    return {Path(line).resolve() for line in lines if line.startswith("/") and os.path.isdir(line)}

@@ -91,8 +91,19 @@ class Layout:
                     waiting.append(target)
         return found
 
-    def finish(self, hidden: set[Path]) -> tuple[set[Path], list[Unsent], Outside, tuple[str, ...]]:
-        """What to send, which holds no link, then all other names, and the job's `folders`."""
+    def finish(
+        self, hidden: set[Path], editable: set[Path]
+    ) -> tuple[set[Path], list[Unsent], Outside, tuple[str, ...]]:
+        """What to send, which holds no link, then all other names, and the job's `folders`.
+
+        Snakemake seeks plugins in each folder of an `editable` one, so that gets no tripwire.
+        """
+        for folder in filter(self.can_have, editable):
+            if any(each.is_relative_to(folder) for each in self._used):
+                self._tops.add(folder)
+            elif not is_in(folder, self._tops):
+                self._passed.add(folder)  # so that its neighbours have their own wires
+                hidden = hidden | {folder}
         self._used |= {each.parent for each in self._passed if len(each.parts) > 3}
         self._used = {each for each in self._used if self.top_of(each) and not is_in(each, {Path(OWN)})}
         sent = self._without_links(outermost(self._sent))
@@ -119,6 +130,8 @@ class Layout:
                 elif not name.startswith(inside):
                     continue
                 elif stat.S_ISDIR(mode) and is_in(path, hidden):
+                    if not is_in(path, self._tops):
+                        continue
                     mode = stat.S_IFDIR | 0o300
                 elif stat.S_ISDIR(mode):
                     mode, target = stat.S_IFLNK, wires.to(path, len(self._in(path.parent)))
