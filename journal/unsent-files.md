@@ -100,11 +100,22 @@ A stamp cannot overflow as a queue can. The host trips one wire itself, to prove
 
 `find`, `tar` and `grep -r` follow no link. So a folder with wires also holds a decoy: an empty tmpfs, whose access time tells that it was listed. The first decoy was a folder that could not be read, but a script may ignore that error.
 A wrong guess: that a restore would leave decoys alone. Read-only folders are then listed from the snapshot's records, which stamps nothing, so `find /mnt` passed. Decoys are now left out of those records.
+A second: that an editable package's folder could be listed like any other. Snakemake seeks plugins in each folder of Python's path, which tripped a wire in every job. Such a folder is now left out as software is, or listed whole if the rule's files are in it.
+
+| Cost, on four cores of a busy machine | Before | After |
+|---|---|---|
+| A workflow of one empty rule, three times each in turn | 9.3, 9.3, 10.8 s | 9.2, 9.6, 10.4 s |
+| Its layout at home, with 49 wires and 9 decoys | | 25 ms |
+| A sandbox's life with no wires, and with 400 wires, 400 links and 200 decoys | 0.09 to 0.29 s | 0.34 to 0.38 s |
+
+On a pool of three hosts that did not run as root, two jobs were held, saved and restored. One went on writing through `data -> /dev/shm/…` and gave home's `realpath`. The other then read a path from a sample sheet, and failed by its folder's name.
+An R script, a Python script that looks upwards for settings, `git status`, `bash -l`, Perl, `tar` and `find .` all passed. No conda environment was tried.
 
 ## Left
 
 - A wire fails a job that only tests for its folder, or that looks there for a name which home lacks too. Past 100 names in a folder, its folders share one wire, and the message has `*`.
 - A job learns the names in the folders above its files, and in each folder of `/`. A plain listing there shows links for folders, and the decoy.
+- `tidepool ls` finds a job's directory empty if it lies in `/tmp` or `/var/tmp`.
 - An absolute link among the outputs comes home as a relative one to the same file.
 - A snapshot finds a file that the job watches with inotify only in the project's mount or in scratch. For any other it is declined.
 - A placeholder's mode has the setuid bit, and the fraction of its time is not home's.

@@ -16,7 +16,7 @@ from snakemake_executor_plugin_tidepool.paths import follow, is_in, outermost
 from tidepool.client import Code, TidepoolError
 from tidepool.files.sources import require_shared
 from tidepool.model import workdirs
-from tidepool.model.job_paths import DECOY, SCRATCH
+from tidepool.model.job_paths import DATA, DECOY, SCRATCH
 from tidepool.model.spec import NO_CONTAINER, JobSpec
 from tidepool.model.unsent import MOST_DECOYS, MOST_LINKS, MOST_WIRES, WIRES, Outside, Unsent
 
@@ -212,7 +212,10 @@ class Layout:
         for top in (Path(each) for each in self._in(_ROOT) if each.name not in _SYSTEMS):
             if top.name[0] == "." or top in mounts or top in hidden:
                 continue
-            is_folder = not top.is_symlink() and os.access(f"{top}/", os.R_OK)
+            is_shared = str(top) == DATA and self._objection(
+                top
+            )  # with the job's own, so it cannot be a link
+            is_folder = (is_shared or not top.is_symlink()) and os.access(f"{top}/", os.R_OK)
             within = {each for each in mounts if each.is_relative_to(top)}
             is_large = is_folder and max(len(self._in(top)), 10 * len(within)) > MANY
             if within and is_large and not self._objection(top):
@@ -230,10 +233,12 @@ class Layout:
 class _Wires:
     def __init__(self, outside: dict[Path, int]) -> None:
         self.folders: dict[bytes, int] = {}
-        self.links = {
-            str(path): os.readlink(bytes(path)) if path.is_symlink() else self.to(path, count)
-            for path, count in sorted(outside.items())
-        }
+        self.links = {str(path): self._target(path, count) for path, count in sorted(outside.items())}
+
+    def _target(self, path: Path, count: int) -> bytes:
+        if path.parent.is_symlink():
+            return bytes(path.parent.resolve() / path.name)
+        return os.readlink(bytes(path)) if path.is_symlink() else self.to(path, count)
 
     def to(self, folder: Path, count: int) -> bytes:
         """The target of the link that stands for it. `count` is of the names beside it."""
