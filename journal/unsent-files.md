@@ -115,7 +115,7 @@ An R script, a Python script that looks upwards for settings, `git status`, `bas
 
 - A wire fails a job that only tests for its folder, or that looks there for a name which home lacks too. Past 100 names in a folder, its folders share one wire, and the message has `*`.
 - A job learns the names in the folders above its files, and in each folder of `/`. A plain listing there shows links for folders, and the decoy.
-- `tidepool ls` finds a job's directory empty if it lies in `/tmp` or `/var/tmp`.
+- `tidepool ls` starts at `/`. If a project lies in a scratch folder, it shows nothing else of that folder.
 - An absolute link among the outputs comes home as a relative one to the same file.
 - A snapshot finds a file that the job watches with inotify only in the project's mount or in scratch. For any other it is declined.
 - A placeholder's mode has the setuid bit, and the fraction of its time is not home's.

@@ -9,6 +9,8 @@ import pytest
 
 from tests.containers.small import make_root
 from tidepool.drivers.snapshot import placeholders
+from tidepool.drivers.snapshot.runtime import SnapshotRuntime
+from tidepool.host.inspection.files import FileQuery, JobFiles
 from tidepool.model.job import Cause, Outcome
 from tidepool.model.job_paths import DECOY
 from tidepool.model.spec import Bundle
@@ -177,3 +179,13 @@ async def test_an_image_keeps_its_own_names_among_the_tripwires(wired, tmp_path)
     image = {"launch": {"container": root.parent}, "container": Bundle("0" * 64, 0)}
     for look, code in (("ls /opt/tool", 0), ("ls /mnt/refs; true", 1)):
         assert (await (await wired(look, links, **image)).finish()).outcome.exit_code == code
+
+
+async def test_its_owner_can_see_into_each_of_its_folders(start):
+    job = await start("echo 1 >/tmp/p/a; echo 2 >/home/ada/a; sleep 99", mounts=("/tmp/p", "/home/ada"))
+    await job.until(lambda: (path := job.work / "home/ada/a").exists() and path.read_text())
+    files = JobFiles(SnapshotRuntime().live_folders(job.launch), job.launch.spec.work)
+    assert [files.read(1, FileQuery(path, offset=0)).data for path in ("/tmp/p/a", "home/ada/a")] == [
+        b"1\n",
+        b"2\n",
+    ]

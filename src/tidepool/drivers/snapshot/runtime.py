@@ -69,8 +69,13 @@ class SnapshotRuntime(BaseRuntime):
             await rehearsal.rehearse(launch, manifest, essentials)
 
     def live_folders(self, launch: Launch) -> dict[str, Path]:
+        """A scratch folder that holds one of the job's `folders` is left out, as it would hide that."""
         work = launch.spec.work
-        return {work if at == WORK else at: launch.directory / name for name, at in layout.FOLDERS.items()}
+        return {
+            work if at == WORK else at: launch.directory / name
+            for name, at in layout.FOLDERS.items()
+            if at == WORK or not any(each.startswith(f"{at}/") for each in launch.spec.folders)
+        }
 
     def job_files(self, launch: Launch) -> AbstractAsyncContextManager[Path]:
         return nullcontext(launch.directory / "work")
