@@ -80,5 +80,6 @@ These are records of their time. [The manual](../README.md#the-manual) describes
 | | [teaching-week](teaching-week.md) | A week of timetables, reboots and accidents as the measure, and where its time goes |
 | | [simulated-costs](simulated-costs.md), [simulated-0.3.0](simulated-0.3.0.md) | What the simulator charges for a save, and what that found; its results without those charges |
 | | [dependencies](dependencies.md) | What etcd, SQLite, aiohttp and bubblewrap really promise |
+| | [real-programs-benchmark](real-programs-benchmark.md) | How saves of real programs are measured, and what they cost at the start, beside the roofline and the peers |
 
 [bugs/](bugs/) has one file for each bug: how it showed, its cause, the fix with its cost, and what failed on the way.

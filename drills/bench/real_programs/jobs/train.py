@@ -8,7 +8,8 @@ import torch
 from torch import nn
 
 torch.manual_seed(1)
-text = b"".join(path.read_bytes() for path in sorted(Path("/usr/lib").glob("python3.*/*.py")))
+files = sorted(Path("/usr/lib").glob("python3.*/*.py"))
+text = b"".join(file.read_bytes() for file in files if not file.is_symlink())  # one link leads into /etc
 data = torch.frombuffer(bytearray(text), dtype=torch.uint8).long()
 layers = nn.ModuleList(
     nn.TransformerEncoderLayer(768, 12, 3072, 0.0, "gelu", batch_first=True, norm_first=True)
