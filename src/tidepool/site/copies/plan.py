@@ -134,7 +134,8 @@ def _surplus(state: CampusState, job: Job, found: list[Host], runner: Host | Non
     if job.changing or not span_two_labs(named):  # a change in flight may name other holders
         return []
     unnamed = [host for host in found if host.name not in record.holders]
-    surplus = [h for h in unnamed if h.is_in_the_way(job.id) and h not in (*job.save.holders, runner)]
+    wanted = (*job.save.holders, runner)
+    surplus = [h for h in unnamed if h.is_in_the_way(job.id) and h not in wanted]
     if runner and runner in unnamed and runner is state.runner_of(job) and record.state is JobState.RUNNING:
         is_cramped = disk_shared_with_copy(job, runner, found) or lacks_disk_to_capture(job, runner)
         surplus += [runner] if is_cramped else []
