@@ -22,7 +22,7 @@ Verdicts = Iterator[tuple[str, tuple[str, list[str]]]]
 def kernels(folder: Path, jobs: tuple[str, ...]) -> Verdicts:
     with ExitStack() as stack:
         hosts = [stack.enter_context(guest(folder, kernel, "Haswell")) for kernel in KERNELS]
-        for job in jobs or ("clocks", "signals", "mixed", "yama"):
+        for job in jobs or ("clocks", "signals", "mixed", "yama", "locks"):
             yield f"{job}, {MOVES} moves", travel(JOBS[job], (hosts * MOVES)[: MOVES + 1])
 
 

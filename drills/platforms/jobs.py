@@ -56,7 +56,23 @@ while not os.path.exists("stop"):
     open("ready", "w").close(); time.sleep(0.2)
 print("well" * (not os.system(f": </proc/{first}/mem"))); os.kill(first, 9)
 """
+_LOCKS = b"""import ctypes, fcntl, os, time
+open("f", "wb").write(bytes(4096))
+for number in range(3):
+    if not os.fork():
+        ctypes.CDLL(None).mmap(None, 4096, 3, 1, mapped := os.open("f", 2), ctypes.c_long(0))
+        os.close(mapped)
+        fcntl.flock(os.open("f", 2), fcntl.LOCK_SH); open(f"{number}", "w").close()
+        while not os.path.exists("stop"): time.sleep(0.02)
+        os._exit(0)
+    while not os.path.exists(f"{number}"): time.sleep(0.02)
+while not os.path.exists("stop"): open("ready", "w").close(); time.sleep(0.02)
+assert not any(os.wait()[1] for _ in range(3))
+fcntl.flock(os.open("f", 2), fcntl.LOCK_EX | fcntl.LOCK_NB)
+print("well")
+"""
 JOBS = {
+    "locks": Turn("exec python3 job.py", {"job.py": _LOCKS}),
     "yama": Turn("exec python3 job.py", {"job.py": _SIBLINGS}),
     "mixed": Turn("python3 job.py | cat", {"job.py": _MIXED}),
     "clocks": Turn("gcc job.c -lm -Wl,-z,lazy && exec ./a.out", _RESTLESS),

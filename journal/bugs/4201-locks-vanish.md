@@ -1,6 +1,6 @@
 # 4201: File locks vanished at a restore
 
-State: fixed. Two cases are declined, and a lock that might not be kept fails its job aloud.
+State: fixed but for the case under "Left". Some cases are declined, and a lock that might not be kept fails its job aloud.
 
 Found by independent testing of snapshots. CRIU discards the locks of a descriptor that it has seen in another process, but POSIX locks are each process's own. They are now kept.
 
@@ -52,7 +52,19 @@ Later snapshots pass the marks on. A job with nothing in doubt gets no such filt
 A mapping whose own descriptor was closed was compared only with its own process's. If another process that mapped the file still had that open file, its lock ended too soon, in silence.
 Doubting all such descriptors would fail workers that each map a file and lock it through a second open. So the process now borrows each with `pidfd_getfd` while it is frozen, and the kernel is asked as before.
 
-It is not asked if it has POSIX locks on the file, which closing the copy would end, or beyond 2,000 tries, which 45 such workers reach. Yama may refuse the borrowing too, which we could not try.
+It is not asked if it has POSIX locks on the file, which closing the copy would end, or beyond 2,000 tries, which 45 such workers reach.
 Those descriptors are doubted, so a later lock fails the job aloud. If one is locked already, the snapshot is declined.
+
+## Yama
+
+Yama refused the borrowing, except from a descendant or a restored process. In an emulated guest with Linux 6.1 and `ptrace_scope` 1, the first three of seven sound programs were tried: one failed at its lock, and two were never saved.
+So on that refusal the descriptor's owner now lets the job trace it, as it would after a restore. The kernel logs each first refusal. `drills.platforms` has such a job, `locks`.
+
+## One address
+
+A mapping without a descriptor was taken for a fork's copy of any other at its address, even after the kernel had said that it was not. But forked workers have one layout, so their own mappings land at one address too, and a lock lasted too long in silence. The earlier tests had used mappings of unlike sizes.
+An address now decides only if no descriptor is left and an ancestor took the lock. Between other relatives the snapshot is declined.
+
+**Left.** A child's own mapping at its parent's address still passes for a copy. Linux compares open files only through descriptors, or within one address space. Declining would end this, but a job that locks, maps, closes and forks would then never be saved. An expected failure shows it.
 
 Tests: tests/snapshot/test_mapped_locks.py, and "POSIX locks through an inherited descriptor" in tests/snapshot/test_shared_state.py.

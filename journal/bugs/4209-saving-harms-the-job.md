@@ -1,6 +1,6 @@
 # 4209: saving harms the running job
 
-State: fixed. The last section is today's design. The judging by files' times and by timing, which earlier ones describe, is deleted.
+State: fixed but for the case in the last section. "Knocking" and what follows it are today's design. The judging by files' times and by timing, which earlier ones describe, is deleted.
 
 **Found by** independent testing of snapshots.
 
@@ -86,3 +86,20 @@ The price is that a tight loop which only opens and closes FIFOs can be sent bac
 **Measured,** on four cores of a machine at a load of about 35. A small job's save, with the test's copy, took a median of 0.11 s over 8 runs. It took 0.13 s with a waiting reader, 0.15 s with a writer and 0.40 s with 20 writers.
 Four tight loops over FIFOs had 200 snapshots each, with a restore after every tenth, and none was sent back or wrong. Only the one with a 10 ms timer had any declined, 3 of them.
 A computing process found a reader missing in 2 of 3 runs before every thread was parked, and in none of 6 since.
+
+## What a wait holds
+
+A waiter keeps its FIFO's pipe alive. If nobody else has that open, interrupting the wait frees the unread data. On a real pool that saved every second, 11 of 12 such waits lost it in silence.
+So the snapshot is declined while an awaited FIFO has data, or more than the usual room. A writer's pipe can be looked into only once the knock has let it through, so the agent holds that until the writer is back. No data can be added during a wait.
+
+A waiter at a moved FIFO was also parked before the dump, while the job still ran, and a writer that would not block found no reader. It is now parked once all others are held.
+
+## A young wait that is awake
+
+An `open` that begins after the snapshot was asked for is made again by its path, if it is awake when the engine looks. That equals a thread that was slow to call it, unless the program has seen the wait in `/proc`. One that watched `wchan`, replaced the FIFO and kept waking the waiter got the wrong FIFO twice in 25 snapshots. Without the waking, 2,473 waits through 25 snapshots were right. An expected failure shows it.
+
+| Option | Why not |
+|---|---|
+| Send the job back whenever an `open` that was not spared is interrupted | That was 2 of 150 snapshots in each of two tight loops over FIFOs. A restored job's trapped opens of plain files would have to be told apart. |
+| Also exempt a thread that has never slept | It spares new processes only, and so one of those two loops. |
+| Interrupt a running thread only once it has slept, or has computed without sleeping | Not built. It would tell, but CPU time shows only at ticks, so every snapshot would wait for each running thread. A wait that began after that look would still send the job back. |

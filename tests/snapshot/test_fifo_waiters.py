@@ -199,3 +199,69 @@ async def test_a_loop_of_new_fifos_is_saved(start, pair):
     job.go_on()
     lines = (await job.finish()).stdout.split()
     assert lines and lines == [str(each + 1) for each in range(len(lines))]
+
+
+LEFT_BEHIND = {
+    "a reader": ("os.close(w)", "cat d/a", "os.close(r)", "open('first', 'w').write('new')"),
+    "a writer": ("os.close(r)", "printf new >d/a", "os.close(w)", "print(end=open('first').read())"),
+}
+
+
+@pytest.mark.parametrize("naming", ["link", "rename"])
+@pytest.mark.parametrize("waiter", LEFT_BEHIND)
+async def test_data_that_only_a_wait_keeps_in_its_fifo_is_not_lost(start, waiter, naming):
+    before, command, after, partner = LEFT_BEHIND[waiter]
+    program = f"""{AT_ONCE}r, w = os.open("d/a", os.O_NONBLOCK), os.open("d/a", 1); os.write(w, b"old")
+{before}
+child = os.spawnlp(os.P_NOWAIT, "bash", "bash", "-c", {command!r})
+while open(f"/proc/{{child}}/wchan").read() not in ("wait_for_partner", "fifo_open"): pass
+{after}; os.{naming}("d/a", "first"); move(); {partner}; os.wait(); move()"""
+    job = await start(python=program)
+    assert await job.at_move()
+    for _ in range(3):
+        with pytest.raises(Declined, match=r"FIFO.*unread"):
+            await job.save()
+    job.go_on()
+    assert await through_moves(job) == "oldnew"
+
+
+async def test_a_reader_at_a_moved_fifo_is_there_while_the_job_runs(start, monkeypatch):
+    def late(calls, usual=Calls.before_dump):
+        usual(calls)
+        job.go_on()
+        time.sleep(1)
+
+    program = f"""{AT_ONCE}waiter("d/a", 0); {SWAPS["replaced"]}; move()
+os.open("first", os.O_WRONLY | os.O_NONBLOCK); print(os.wait()[1]); time.sleep(2)"""
+    job = await start(python=program)
+    assert await job.at_move()
+    await job.save()
+    monkeypatch.setattr(Calls, "before_dump", late)
+    await job.save()
+    assert (await job.finish()).stdout == "0\n"
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="4209: it is taken for an open that has yet to wait"
+)
+async def test_nor_does_one_that_is_always_awake_and_as_young_as_the_snapshot(start):
+    """It begins once process 1 has started the engine, which takes a pid."""
+    program = f"""{AT_ONCE}os.sched_setaffinity(0, [min(os.sched_getaffinity(0))])
+if not os.fork():
+    while open(f"/proc/{{os.getppid()}}/wchan").read() not in ("wait_for_partner", "fifo_open"):
+        time.sleep(0.001)
+    {SWAPS["replaced"]}; os.open("d/a", os.O_RDWR)
+    while os.path.exists("waiting"): os.close(os.open("first", os.O_NONBLOCK))
+    os.open("first", os.O_RDWR); os._exit(0)
+def last_pid(): return open("/proc/loadavg").read().split()[-1]
+before = last_pid(); open("waiting", "w").close()
+while last_pid() == before and os.path.exists("waiting"): pass
+os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0))
+print(os.path.samestat(os.fstat(os.open("d/a", 0)), os.stat("first"))); os.wait()"""
+    for _ in range(20):
+        job = await start(python=program)
+        assert await job.at_move()
+        with suppress(Declined):
+            await job.save()
+        job.go_on()
+        assert (await job.finish()).stdout != "False\n"

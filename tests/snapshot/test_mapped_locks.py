@@ -186,3 +186,27 @@ move(); move(); join(); assert not is_locked()"""
 async def test_such_a_job_may_lock_whatever_it_opens_afresh(moved, taker):
     program = f"{MANY}; take(old := open('g', 'w')); move(); take(old); take(other := os.open('f', 2)); move(); assert is_locked()"
     await moved(PROGRAM + TAKERS[taker] + TOOLS + program)
+
+
+AT_ONE_ADDRESS = "\ndef place(file): libc.mmap(L(2**40), 2 * P, 3, 1, file, L(0)); os.close(file)\n"
+
+
+@pytest.mark.parametrize("steps", ["move(); take(file)", "take(file); move()"])
+async def test_a_relatives_mapping_at_the_same_address_does_not_hold_it(moved, steps):
+    program = f"file = os.open('f', 2); worker(lambda: place(file)); place(os.open('f', 2)); {steps}"
+    end = "; os.close(file); assert is_locked(); join(); assert not is_locked()"
+    await moved(PROGRAM + TAKERS["flock"] + TOOLS + AT_ONE_ADDRESS + program + end)
+
+
+async def test_whether_a_siblings_does_is_not_guessed(start):
+    program = "worker(lambda: place(os.open('f', 2))); worker(lambda: (take(file := os.open('f', 2)), place(file))); move()"
+    job = await start(python=PROGRAM + TAKERS["flock"] + TOOLS + AT_ONE_ADDRESS + program)
+    assert await job.at_move()
+    with pytest.raises(Declined, match="One of several mappings"):
+        await job.save()
+
+
+@pytest.mark.xfail(strict=True, reason="4201: it is taken for a fork's copy")
+async def test_nor_does_a_childs_own_once_the_descriptor_is_closed(moved):
+    program = "worker(lambda: place(os.open('f', 2))); take(file := os.open('f', 2)); place(file); move(); assert drop(2**40) and not is_locked(); join()"
+    await moved(PROGRAM + TAKERS["flock"] + TOOLS + AT_ONE_ADDRESS + program)

@@ -11,8 +11,9 @@ import threading
 import time
 from collections.abc import Callable, Iterable
 from concurrent.futures import Future, ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from dataclasses import dataclass, field
+from functools import partial
 from pathlib import Path
 from queue import Empty, SimpleQueue
 
@@ -71,6 +72,7 @@ class Calls:
         self._parked: dict[int, _Parked] = {}  # by us, for the dump that is under way
         self._waits: dict[int, _Wait] = {}
         self._at_fifos: dict[int, fifo_knocks.Found] = {}  # by thread, in that dump
+        self._pipes = ExitStack()  # held for those waiters
         self._is_all_parked = False  # by that dump, if any thread waits at a FIFO
         self._is_dumping = False
         self._held_at = 0.0
@@ -81,8 +83,12 @@ class Calls:
 
     def find_fifos(self) -> str:
         """While the engine holds all threads but those that wait at FIFOs. If it cannot, it says why."""
-        knocks = fifo_knocks.Knocks(self._init, lambda thread, registers: self._park(thread, registers, None))
+        park = partial(self._park, control_room=None)
+        knocks = fifo_knocks.Knocks(self._init, park, self._parked, self._pipes)
         try:
+            if any(each.has_content for each in self._reopenings().values()):
+                return fifo_knocks.HAS_CONTENT
+            self._run(lambda: self._park_transfers(self._reopenings()))
             with ThreadPoolExecutor(1, "job-fifos") as tracer:
                 tracer.submit(knocks.search).result()
         except fifo_knocks.Unknown as reason:
@@ -92,7 +98,7 @@ class Calls:
         return ""
 
     def before_dump(self) -> None:
-        self._run(self._park_transfers)
+        self._run(self._begin_dump)
 
     def complete_image(self) -> None:
         """While CRIU holds the job."""
@@ -125,7 +131,7 @@ class Calls:
                 try:
                     timeout = min([pause if self._may_trace else 3600, *seconds])
                     if not (item := self._work.get(timeout=max(timeout, 0))):
-                        return
+                        return self._pipes.close()
                     (work, answer), pause = item, _LEAST_PAUSE
                     work()
                 except Empty:
@@ -189,9 +195,18 @@ class Calls:
         for thread in due:
             del self._waits[thread]
 
-    def _park_transfers(self) -> None:
+    def _reopenings(self) -> dict[int, fifo_waits.Reopening]:
+        """At FIFOs that still have names."""
+        transfers = self._mender.transfers.copy().items()
+        return {at: each for at, each in transfers if isinstance(each, fifo_waits.Reopening) and each.fifo}
+
+    def _begin_dump(self) -> None:
+        """The job runs on for a while, and would miss a thread that had left its FIFO."""
         self._is_dumping, self._held_at = True, time.monotonic()
-        for thread, status in self._stop(list(self._mender.transfers)).items():
+        self._park_transfers(self._mender.transfers.keys() - self._reopenings().keys())
+
+    def _park_transfers(self, threads: Iterable[int]) -> None:
+        for thread, status in self._stop(threads).items():
             if transfer := self._mender.at_stop(thread, status):
                 if isinstance(transfer, fifo_waits.Reopening) and transfer.registers[RESULT] in _INTERRUPTED:
                     self._at_fifos[thread] = fifo_knocks.Found(transfer.fifo, b"", True)
@@ -276,6 +291,7 @@ class Calls:
                 )
                 for thread in seen:
                     _await_call(thread, self._follow_transfers)
+        self._pipes.close()
         for parked in sorted(processes, key=self._may_time_out):  # after those that it may be waiting for
             self._release(parked)
         now = time.monotonic()
@@ -322,8 +338,12 @@ class Calls:
         registers = parked.registers
         is_opening = mending.number_of(registers) in OPENS and registers[RESULT] in _INTERRUPTED
         if parked.fifo_path is not None and is_opening:
-            self._mender.transfers[thread] = again = fifo_waits.Reopening(thread, registers, parked.fifo_path)
-            if again.fifo and thread in self._at_fifos and again.fifo != self._at_fifos[thread].fifo:
+            found = self._at_fifos.get(thread)
+            again = fifo_waits.Reopening(
+                thread, registers, parked.fifo_path, bool(found and found.has_content)
+            )
+            self._mender.transfers[thread] = again
+            if again.fifo and found and again.fifo != found.fifo:
                 raise fifo_knocks.Disturbed
             again.go_on()
             ptrace.set_signal_mask(thread, parked.mask)

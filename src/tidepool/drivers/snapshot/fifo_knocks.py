@@ -11,8 +11,9 @@ import fcntl
 import os
 import re
 import struct
+import termios
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Collection, Iterator
 from contextlib import ExitStack, contextmanager, suppress
 from itertools import chain
 from typing import NamedTuple
@@ -28,6 +29,8 @@ _SIGNAL = 32  # which the C library lets no program block
 _SET_OWNER, _ONE_THREAD, _GET_SIGNAL_INFO = 15, 0, 0x4202
 _IN_OPEN, _IN_OPEN_OR_CLOSE = 0x20, 0x38
 _CLOSE, _FIRST_ARGUMENT = 3, 14
+_USUAL_ROOM = 65536  # of a pipe
+HAS_CONTENT = "it holds unread data or has been enlarged"
 _PATIENCE_SECONDS, _PAUSE_SECONDS = 10.0, 0.0001  # for a woken reader to sleep again
 
 
@@ -46,13 +49,20 @@ class Found(NamedTuple):
     fifo: Fifo | None  # or else it is deleted
     path: bytes  # by which it was reached
     has_moved: bool  # so that the thread's own path leads elsewhere
+    has_content: bool = False  # which may last only as long as the wait does
 
 
 class Knocks:
     """One search. It needs a thread of its own, whose end lets go of a waiter without waking it."""
 
-    def __init__(self, init: int, park: Callable[[int, list[int]], object]) -> None:
-        """`park` gets each waiter that has to be stopped, and the registers of its interrupted call."""
+    def __init__(
+        self, init: int, park: Callable[[int, list[int]], object], parked: Collection[int], held: ExitStack
+    ) -> None:
+        """`park` gets each waiter that has to be stopped, and the registers of its interrupted call.
+
+        `held` keeps a pipe's content meanwhile, and must last until those are back in their calls.
+        """
+        self._parked, self._held, self._with_content = parked, held, set[Fifo]()
         self.found: dict[int, Found] = {}
         reapers = [pid for pid in process_tree.children(init) if _inner_pid(pid) == REAPER_PID]
         self._processes, self._park = [pid for each in reapers for pid in process_tree.tree(each)], park
@@ -74,8 +84,7 @@ class Knocks:
 
     def _search(self) -> None:
         for status in chain.from_iterable(map(process_tree.thread_statuses, self._processes)):
-            if status["State"][0] not in "tZX":
-                thread = int(status["Pid"])
+            if status["State"][0] not in "tZX" and (thread := int(status["Pid"])) not in self._parked:
                 self._counts[thread] = _asleep(thread)
                 self._opens[thread] = fifo_waits.Open.of(thread)
                 self._claims[thread] = fifo_search.at(thread, self._opens[thread].path)
@@ -122,10 +131,12 @@ class Knocks:
             name = os.readlink(b"/proc/self/fd/%d" % handle)
         for thread in list(self._claims):
             if thread in woken:
-                self.found[thread] = Found(fifo, name, own[thread] != fifo)
+                self.found[thread] = Found(fifo, name, own[thread] != fifo, fifo in self._with_content)
                 del self._claims[thread]
             elif self._claims[thread] == fifo:
                 self._claims[thread] = None
+        if fifo in self._with_content:
+            raise Unknown(HAS_CONTENT)
         if not fifo_waits.can_reopen(name) and any(own[each] != fifo for each in woken):
             raise Unknown("it has been deleted, or moved to a very long path")
 
@@ -158,6 +169,8 @@ class Knocks:
                 self._take_back(thread, stop, fifo)
         except OSError as error:
             raise Disturbed from error
+        if woken and not stops and _has_content(handle):
+            self._with_content.add(fifo)
         self._counts |= {thread: _asleep(thread) for thread in woken.difference(stops)}
         return woken.union(stops)
 
@@ -173,6 +186,9 @@ class Knocks:
         with calls.borrowed(thread, registers[RESULT]) as opened:
             if Fifo.of(opened) != fifo:
                 raise Disturbed
+            if _holds_content(opened):
+                self._held.callback(os.close, os.dup(opened))
+                self._with_content.add(fifo)
         closing, mask = mending.calling(registers, _CLOSE), ptrace.signal_mask(thread)
         closing[_FIRST_ARGUMENT], registers[RESULT] = registers[RESULT], mending.RESTART_IF_ASKED
         ptrace.set_registers(thread, closing)
@@ -207,6 +223,20 @@ class Knocks:
         if thread not in self._seized and not ptrace.ask(ptrace.SEIZE, thread, ptrace.MARK_CALL_STOPS):
             raise Unknown("that process cannot be traced")
         self._seized.add(thread)
+
+
+def _has_content(handle: int) -> bool:
+    """Of a FIFO that no writer waits to open. Linux frees its pipe once nobody has it open or waits there."""
+    reader = os.open(f"/proc/self/fd/{handle}", os.O_RDONLY | os.O_NONBLOCK)
+    try:
+        return _holds_content(reader)
+    finally:
+        os.close(reader)
+
+
+def _holds_content(pipe: int) -> bool:
+    unread = fcntl.ioctl(pipe, termios.FIONREAD, bytes(4))
+    return any(unread) or fcntl.fcntl(pipe, fcntl.F_GETPIPE_SZ) > _USUAL_ROOM
 
 
 @contextmanager

@@ -52,10 +52,10 @@ class Open(NamedTuple):
 class Reopening(mending.Transfer):
     """An `open` that is made again with its FIFO's new path. Without one, only a signal can end it."""
 
-    def __init__(self, thread: int, registers: list[int], path: bytes) -> None:
+    def __init__(self, thread: int, registers: list[int], path: bytes, has_content: bool) -> None:
         super().__init__(thread, registers, call := mending.ended_call(thread, registers), None)
         number, place = mending.number_of(registers), self.cut.stack - _RED_ZONE - len(path) - 1
-        self.fifo = fifo_search.at(thread, path) if path else None
+        self.fifo, self.has_content = fifo_search.at(thread, path) if path else None, has_content
         if len(path) > _LONGEST_NEW_PATH or (path and not self.fifo):
             raise FileNotFoundError("a FIFO that one was opening could not be found")
         calls.put_memory(thread, place, path + b"\0")

@@ -1,5 +1,6 @@
 /* Part of mem.c. See windows.h. */
 #include <libgen.h>
+#include <sys/prctl.h>
 #include <sys/vfs.h>
 #include "tidepool/windows.h"
 
@@ -211,12 +212,30 @@ static int are_of_one_file(int pid, struct vm_area_list *vmas, const VmaEntry *l
 	return is_joined;
 }
 
-/* The process borrows the other's descriptor for a moment. Yama, or a full table, may refuse that. */
+/* Under Yama a process must let the job's others reach it, as every restored one does. */
+static bool lets_others_borrow(int owner)
+{
+	FILE *maps = fopen_proc(owner, "maps");
+	struct window it = { .pid = owner };
+	unsigned long start;
+	char rights[5];
+
+	while (maps && !it.code && fscanf(maps, "%lx-%*x %4s%*[^\n]", &start, rights) == 2)
+		it.code = strcmp(rights, "r-xp") ? 0 : start;
+	if (maps)
+		fclose(maps);
+	return it.code && !call_for(&it, __NR_prctl, PR_SET_PTRACER, PR_SET_PTRACER_ANY);
+}
+
+/* The process borrows the other's descriptor for a moment. A full table may refuse that. */
 static int is_mapped_through_anothers(struct window *it, const VmaEntry *e, int owner, int descriptor)
 {
 	long process = call_for(it, __NR_pidfd_open, owner), copy = process < 0 ? -1 : call_for(it, __NR_pidfd_getfd, process, descriptor);
-	int found = copy < 0 ? UNANSWERED : is_mapped_through(it, e, copy);
+	int found;
 
+	if (process >= 0 && copy == -EPERM && lets_others_borrow(owner))
+		copy = call_for(it, __NR_pidfd_getfd, process, descriptor);
+	found = copy < 0 ? UNANSWERED : is_mapped_through(it, e, copy);
 	if (copy >= 0)
 		call_for(it, __NR_close, copy);
 	if (process >= 0)

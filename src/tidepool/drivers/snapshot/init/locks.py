@@ -325,10 +325,14 @@ def _origin(mapping: Mapping) -> int:
 
 
 def _hand_down(job: Job, files: "list[OpenFile]", views: "list[View]") -> "list[View]":
-    """A fork's copy of a mapping has the same open file. Returns the views that are no such copies."""
+    """A fork's copy of a mapping has the same open file. Returns the views that are no such copies.
+
+    Relatives also tend to put mappings of their own at one address. So that decides nothing where the kernel
+    can be asked through a descriptor, or where no ancestor has the mapping.
+    """
     parents = {each.pid: int(each.status["PPid"]) for each in job.processes}
     known: dict[int, dict[int, OpenFile]] = {}
-    for file in files:
+    for file in (file for file in files if not file[2]):
         for process, mapping in file[1]:
             known.setdefault(_origin(mapping), {})[process.pid] = file
     for process, mapping in views:
@@ -336,5 +340,7 @@ def _hand_down(job: Job, files: "list[OpenFile]", views: "list[View]") -> "list[
             pid = process.pid
             while pid in parents and pid not in alike:
                 pid = parents[pid]
-            alike.get(pid, alike[min(alike)])[1].append((process, mapping))
+            if pid not in alike:
+                raise _cannot_tell(views)
+            alike[pid][1].append((process, mapping))
     return [view for view in views if _origin(view[1]) not in known]
