@@ -1,7 +1,9 @@
 """Which hosts may resume a snapshot, and what the kernel keeps for a process that the next must have too."""
 
 import asyncio
+import re
 from functools import cache
+from pathlib import Path
 
 import msgspec
 import pytest
@@ -16,8 +18,9 @@ AVX, AVX_512, PKRU = {2: 576}, {5: 1088, 6: 1152, 7: 1664}, {9: 2688}
 FMA, HYPERVISOR, RESERVED = 1 << 12, 1 << 31, 1 << 16
 
 
-def cpu(ecx=FMA, offsets=AVX):
+def cpu(ecx=FMA, offsets=AVX, vendor=b"GenuineIntel"):
     rows = [f"13 {component} 0 {offset} 0 0" for component, offset in offsets.items()]
+    rows.append(f"0 0 13 {int.from_bytes(vendor[:4], 'little')} 0 0")
     return platform.cpu_of(
         "\n".join([str(3 + sum(1 << each for each in offsets)), f"1 0 0 0 {ecx} 0", *rows])
     )
@@ -35,10 +38,18 @@ def cpu(ecx=FMA, offsets=AVX):
         (cpu(offsets=AVX | PKRU), cpu(offsets=AVX | {9: 2432}), "the registers"),
         (cpu(offsets=AVX | PKRU), cpu(offsets=AVX | AVX_512 | PKRU), "the registers"),
         (cpu(offsets=AVX | AVX_512), cpu(), "the registers"),
+        (cpu(0), cpu(vendor=b"AuthenticAMD"), "a CPU with intel-rounding"),
+        (cpu(vendor=b"AuthenticAMD"), cpu(vendor=b"HygonGenuine"), "a CPU with amd-rounding"),
+        (Cpu(FMA.to_bytes(2, "little"), "7,576"), cpu(), ""),  # saved by 0.5.1, which noted no vendor
     ],
 )
-def test_a_cpu_must_have_every_instruction_and_the_same_registers(saved, target, lack):
+def test_a_cpu_must_have_every_instruction_and_the_same_registers_and_vendor(saved, target, lack):
     assert target.lacks(saved).partition(" of CPU class")[0] == lack
+
+
+def test_this_host_is_of_the_vendor_that_linux_names():
+    vendor = re.search(rb"vendor_id\s+: (\w+)", Path("/proc/cpuinfo").read_bytes())[1]
+    assert not platform.this_platform().cpu.lacks(Cpu(cpu(0, vendor=vendor).features, ""))
 
 
 def test_a_platform_is_small():

@@ -5,7 +5,7 @@
 
 int main(void)
 {
-	static const unsigned leaves[][2] = { { 1, 1 }, { 7, 2 }, { 0xd, 63 }, { 0x1e, 2 }, { 0x24, 1 },
+	static const unsigned leaves[][2] = { { 0, 1 }, { 1, 1 }, { 7, 2 }, { 0xd, 63 }, { 0x1e, 2 }, { 0x24, 1 },
 					      { 0x80000001, 1 }, { 0x80000008, 1 }, { 0x80000021, 1 } };
 	unsigned a = 0, b, c = 0, d = 0, low = 3, high = 0;
 

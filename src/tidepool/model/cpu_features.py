@@ -18,6 +18,8 @@ class Word(NamedTuple):
 
 
 AVX10_VERSION = Word(0x24, 0, EBX, "avx10.1 avx10.2")  # a number, which is kept as that many bits
+# Approximate instructions, such as rsqrtps, round differently between vendors. So each vendor is a bit.
+VENDOR = Word(0, 0, EBX, "intel-rounding amd-rounding other-rounding")
 WORDS = (
     Word(1, 0, ECX, "sse3 pclmulqdq - - - - - - - ssse3 - - fma cx16 - - ? - - sse4.1 sse4.2 - movbe popcnt -"
          " aes xsave osxsave avx f16c rdrand -"),
@@ -41,6 +43,7 @@ WORDS = (
     Word(7, 1, ECX, "- - - ? - -"),
     Word(0x1E, 1, EAX, "amx-int8 amx-bf16 amx-complex amx-fp16 amx-fp8"),
     AVX10_VERSION,
+    VENDOR,
 )  # fmt: skip
 
 

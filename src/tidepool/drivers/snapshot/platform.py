@@ -7,7 +7,7 @@ from functools import cache
 import msgspec
 
 from tidepool.engine import building, source
-from tidepool.model.cpu_features import AVX10_VERSION, EBX, WORDS
+from tidepool.model.cpu_features import AVX10_VERSION, EBX, VENDOR, WORDS
 from tidepool.model.platforms import Cpu, Platform
 
 # Raise it when a snapshot gains anything that an earlier release would not restore exactly.
@@ -16,6 +16,7 @@ FORMAT = 3
 CLAIM = "TIDEPOOL_TEST_PLATFORM"
 OLDEST_LINUX = (5, 15)  # calls.py marks a call in bits of its number that older ones do not ignore
 _PKRU = 9  # among the components of XSAVE
+_VENDORS = {b"Genu": 1, b"Auth": 2}  # by the start of their names
 
 
 @cache
@@ -42,6 +43,8 @@ def cpu_of(report: str) -> Cpu:
         value = leaves.get((word.leaf, word.subleaf), [0] * 4)[word.register]
         if word is AVX10_VERSION:
             value = (1 << min(value & 0xFF, 32)) - 1
+        elif word is VENDOR:
+            value = _VENDORS.get(value.to_bytes(4, "little"), 4)
         features += word.counted(value).to_bytes(4, "little")
     offsets = {each: leaves[0xD, each][EBX] for each in range(2, 63) if enabled >> each & 1}
     keys = f"+{offsets.pop(_PKRU)}" if _PKRU in offsets else ""
