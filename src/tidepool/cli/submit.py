@@ -103,7 +103,12 @@ def _variable(text: str) -> tuple[str, str]:
 @click.option("--restart-files", multiple=True, hidden=True)
 @click.option("--runtime", metavar="NAME", help="process, the default, or vm.")
 @click.option("--container", metavar="IMAGE", help="Its root: a SIF, archive, folder, URL or docker://NAME.")
-@click.option("--software", type=click.Path(), metavar="DIR", help="A folder to see read-only at /software.")
+@click.option(
+    "--software",
+    type=click.Path(),
+    metavar="PATH",
+    help="A folder, environment.yml or requirements.txt, to see at /software.",
+)
 @click.option("--data", multiple=True, type=click.Path(), help="A path, URL or pool:NAME to see in /data.")
 @click.option("--image", type=click.Path(), metavar="DIR", help="For a VM. Default: the pool's.")
 @click.option("--key", help="The same key gives the same job, however often it is submitted.")
@@ -129,7 +134,8 @@ def submit(
 
         provide_default_image(client)
     with progress_bar(
-        "Uploading", shown=bool(job.inputs or software or job.software or job.data or job.container)
+        "Packing and uploading" if software else "Uploading",
+        shown=bool(job.inputs or software or job.software or job.data or job.container),
     ) as progress:
         job_id = client.submit(
             spec,

@@ -118,7 +118,7 @@ class Client:
         key: str | None = None,
         progress: Progress = ignore,
     ) -> JobId:
-        """Upload the inputs, the data and the folder of software (for a VM, its image), and submit.
+        """Upload the inputs, the data and the software (for a VM, its image), and submit.
 
         An input, data or a container may be an address, which the pool fetches. Data may be `pool:NAME`.
         `inputs` may map names to paths or to bytes. `each` is a CSV or TSV file, or the rows themselves.

@@ -37,7 +37,7 @@ def lint(job: JobFile, rows: Sequence[Row] = ()) -> Iterator[str]:
     for variable in job.env:
         if variable in JobFile.__struct_fields__:
             yield f"`{variable}` is taken as a variable. If it is a setting, move it above the line [env]."
-    if job.software is not None:
+    if job.software is not None and os.path.isdir(job.software):
         from tidepool.files.environments import unreachable_paths
 
         yield from unreachable_paths(Path(job.software))

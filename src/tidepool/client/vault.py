@@ -15,9 +15,9 @@ from tidepool.client.fetching import Fetcher, Joined
 from tidepool.client.input_plan import Source, packed_with_fetched
 from tidepool.client.inputs import is_address
 from tidepool.client.progress import Progress, ignore
+from tidepool.client.software import software_at
 from tidepool.client.transport import Transport
 from tidepool.files import wire
-from tidepool.files.environments import packed_software
 from tidepool.files.pack import Packed
 from tidepool.files.stillness import require_unchanged, watch_writers
 from tidepool.model import routes
@@ -27,6 +27,7 @@ from tidepool.model.spec import Bundle
 
 if TYPE_CHECKING:
     from tidepool.client.containers.cache import Cached
+    from tidepool.client.environments.layers import Environment
 
 WAIT_SECONDS = 3.0  # a broker may have to sync a blob, or get it from another
 QUICK_BYTES_A_SECOND = 2 << 20
@@ -79,10 +80,8 @@ def upload_inputs(
         return upload(transport, packed_with_fetched(sources, fetcher), progress)
 
 
-def upload_software(transport: Transport, folder: Path, progress: Progress = ignore) -> Bundle:
-    if not folder.is_dir():
-        raise TidepoolError(Code.INVALID, f"Software comes as a folder, and {folder} is not one.")
-    with packed_software(folder) as packed:
+def upload_software(transport: Transport, path: Path, progress: Progress = ignore) -> Bundle:
+    with software_at(path, progress) as packed:
         return upload(transport, packed, progress, is_software=True)
 
 
@@ -99,7 +98,11 @@ def upload_container(transport: Transport, name: Path | str, architecture: str, 
 
 
 def upload(
-    transport: Transport, packed: "Packed | Cached | Joined", progress: Progress, *, is_software: bool = False
+    transport: Transport,
+    packed: "Packed | Cached | Joined | Environment",
+    progress: Progress,
+    *,
+    is_software: bool = False,
 ) -> Bundle:
     path = f"/vault/inputs/{packed.bundle.digest}"
     manifest, sizes = packed.blob(packed.bundle.digest), packed.manifest.parts

@@ -174,7 +174,8 @@ class BlobFolder:
         """For one that can be fetched again. If a power cut tears it, its next reading fails."""
         decode(digest, blob)
         durable.make_directory(self.path)
-        (temporary := self.path / f"{durable.TEMPORARY_PREFIX}{threading.get_ident()}").write_bytes(blob)
+        temporary = self.path / f"{durable.TEMPORARY_PREFIX}{os.getpid()}-{threading.get_ident()}"
+        temporary.write_bytes(blob)
         temporary.replace(self._file(digest))
 
     def remove(self, digest: Digest) -> None:

@@ -7,9 +7,9 @@ compressed only if the vault lacks it.
 import os
 import stat
 import threading
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from functools import partial
-from itertools import groupby
+from itertools import accumulate, groupby, pairwise
 from pathlib import Path
 from typing import NamedTuple
 
@@ -81,11 +81,17 @@ class _Cutter:
 
 
 class Description:
-    """A bundle's manifest and index. `contents` has those blobs, not yet encoded."""
+    """A bundle's manifest and index. `contents` has those blobs, not yet encoded.
 
-    def __init__(self, entries: list[Entry], data: list[Part]) -> None:
+    A part of the index also ends after each of `page_ends` entries, so that similar bundles share some.
+    """
+
+    def __init__(self, entries: list[Entry], data: list[Part], page_ends: Sequence[int] = ()) -> None:
         index = msgspec.msgpack.encode(entries)
-        pages = [index[start : start + PART_BYTES] for start in range(0, len(index), PART_BYTES)]
+        sizes = [len(msgspec.msgpack.encode(each)) for each in entries] if page_ends else []
+        offsets = list(accumulate(sizes, initial=len(index) - sum(sizes)))
+        runs = (index[a:b] for a, b in pairwise([0, *(offsets[end] for end in page_ends), len(index)]))
+        pages = [run[start : start + PART_BYTES] for run in runs for start in range(0, len(run), PART_BYTES)]
         if len(index) > MAX_INDEX_BYTES or len(pages) + len(data) > MAX_PARTS:
             raise too_large(f"a bundle has at most {MAX_PARTS:,} parts of {PART_BYTES >> 20} MB")
         index_parts = tuple(Part(blobs.digest_of(page), len(page)) for page in pages)

@@ -3,7 +3,7 @@
 import errno
 import os
 import stat
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
 from typing import NamedTuple
@@ -63,19 +63,26 @@ class Content(NamedTuple):
 def scan(descriptor: int, take: Callable[[int, bytes], None] = lambda offset, run: None) -> Content:
     """Read a file once, and hand `take` each run of pages that are not all zeros."""
     size = os.fstat(descriptor).st_size
+    return Content(size, *scan_chunks(_chunks(descriptor, size), take))
+
+
+def scan_chunks(
+    chunks: Iterable[tuple[int, bytes]], take: Callable[[int, bytes], None]
+) -> tuple[tuple[Extent, ...], bytes]:
+    """The extents of a file and their hash. Each chunk comes with its offset, which is that of a page."""
     extents: list[Extent] = []
     hasher = blake3()
-    for offset, run in _runs(descriptor, size):
+    for offset, run in _runs(chunks):
         take(offset, run)
         hasher.update(run)
         if extents and sum(extents[-1]) == offset:
             extents[-1] = (extents[-1][0], extents[-1][1] + len(run))
         else:
             extents.append((offset, len(run)))
-    return Content(size, tuple(extents), hasher.digest())
+    return tuple(extents), hasher.digest()
 
 
-def _runs(descriptor: int, size: int) -> Iterator[tuple[int, bytes]]:
+def _chunks(descriptor: int, size: int) -> Iterator[tuple[int, bytes]]:
     offset = 0
     while offset < size:
         if size - offset > READ_BYTES:
@@ -83,6 +90,12 @@ def _runs(descriptor: int, size: int) -> Iterator[tuple[int, bytes]]:
         chunk = disk.pread(descriptor, min(READ_BYTES, size - offset), offset)
         if not chunk:
             return
+        yield offset, chunk
+        offset += len(chunk)
+
+
+def _runs(chunks: Iterable[tuple[int, bytes]]) -> Iterator[tuple[int, bytes]]:
+    for offset, chunk in chunks:
         start = 0
         for page in range(0, len(chunk), PAGE_BYTES):
             if chunk.startswith(_ZERO_PAGE, page):
@@ -91,7 +104,6 @@ def _runs(descriptor: int, size: int) -> Iterator[tuple[int, bytes]]:
                 start = page + PAGE_BYTES
         if start < len(chunk):
             yield offset + start, chunk[start:]
-        offset += len(chunk)
 
 
 def _next_data(descriptor: int, offset: int, size: int) -> int:

@@ -2,6 +2,9 @@
 
 WORK = "/work"
 OWN_SOFTWARE = "/software"
+ACTIVATE = (
+    "conda-meta/activate"  # in software that `activates`: it sets variables, and executes its arguments
+)
 DATA = "/data"
 TMP, VAR_TMP, SHARED_MEMORY = SCRATCH = "/tmp", "/var/tmp", "/dev/shm"
 SCRATCH_FOLDERS = {"tmp": TMP, "var-tmp": VAR_TMP, "shm": SHARED_MEMORY}  # by their names on the host

@@ -36,3 +36,5 @@ class OldBrokers:
     def require_readable(self, spec: JobSpec) -> None:
         if self._names and (new := msgspec.to_builtins(spec).keys() - _KEYS_OF_0_5):
             self.require_none(f"`{min(new)}`")
+        if spec.activates:
+            self.require_none("An environment that sets variables")

@@ -12,6 +12,7 @@ from contextlib import contextmanager, suppress
 from pathlib import Path
 
 from tidepool.checkpoint.tree import remove_tree
+from tidepool.client.cache_folder import KEEP_SECONDS, cache_folder
 from tidepool.client.containers.tools import Image
 from tidepool.files.blobs import BlobFolder
 from tidepool.files.bundle import parse_manifest
@@ -20,7 +21,6 @@ from tidepool.files.tree import Found
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.spec import Bundle
 
-KEEP_SECONDS = 14 * 86_400  # after an image's last use
 _DIGEST, _LOCK, _SCRATCH = "digest", "lock", "scratch"
 
 
@@ -39,8 +39,7 @@ class Cached:
 
 
 def bundle_of(image: Image, architecture: str) -> Cached:
-    home = Path(os.environ.get("XDG_CACHE_HOME") or os.path.expanduser("~/.cache")).absolute()
-    folder = home / "tidepool" / "containers" / f"{image.hash}-{architecture}"
+    folder = cache_folder("containers") / f"{image.hash}-{architecture}"
     with suppress(OSError, TidepoolError):
         return Cached(folder)
     if sys.platform != "linux":  # its disks take `a` and `A` for one name, and would spoil the image unseen

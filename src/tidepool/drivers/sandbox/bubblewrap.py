@@ -285,7 +285,7 @@ def _plan_without_snapshots(launch: Launch) -> Plan:
         | {at: launch.scratch / name for name, at in SCRATCH_FOLDERS.items()},
         programs={},
         init="tidepool.drivers.sandbox.init.main",
-        order=(list(launch.spec.command), environment(launch), *confinement(launch)),
+        order=(launch.spec.words, environment(launch), *confinement(launch)),
     )
 
 

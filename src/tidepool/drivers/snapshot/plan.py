@@ -114,7 +114,7 @@ def plan(launch: Launch, host_name: str, restores: bool) -> bubblewrap.Plan:
         },
         init=INIT,
         order=(
-            list(launch.spec.command),
+            launch.spec.words,
             environment,
             *bubblewrap.confinement(launch),
             first_pid,

@@ -102,7 +102,7 @@ def monitors_launch(launch: Launch, salvage: bool = False, command: list[str] | 
         "salvage": salvage,
     }
     guests_order = {
-        "command": launch.spec.command,
+        "command": launch.spec.words,
         "success_codes": launch.spec.success_codes,
         "leftovers": launch.spec.leftovers,
         "environment": _guests_environment(launch),

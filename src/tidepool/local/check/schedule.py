@@ -19,12 +19,12 @@ from tidepool.client.containers import packed_container
 from tidepool.client.drives import drives_of
 from tidepool.client.inputs import container_named, data_sources, input_sources
 from tidepool.client.job_file import JobFile
+from tidepool.client.software import software_at
 from tidepool.drivers.exit.runtime import ProcessRuntime
 from tidepool.drivers.sandbox import memory_folders
 from tidepool.drivers.sandbox.bubblewrap import give_to_jobs
 from tidepool.drivers.snapshot.runtime import SnapshotRuntime
 from tidepool.drivers.vm.runtime import VmRuntime
-from tidepool.files.environments import packed_software
 from tidepool.files.pack import pack_inputs
 from tidepool.files.unpack import unpack
 from tidepool.local.check import verdict
@@ -64,9 +64,7 @@ def _prepare(job: JobFile, task: int, folder: Path) -> Subject:
     if task >= (spec.array or 1):
         raise TidepoolError(Code.INVALID, f"The job has no task {task}. Its last is {(spec.array or 1) - 1}.")
     if software is not None:
-        if not Path(software).is_dir():
-            raise TidepoolError(Code.INVALID, f"The software {software!r} must be a folder.")
-        with packed_software(Path(software)) as packed:
+        with software_at(Path(software)) as packed:
             unpack(packed.bundle, packed.blob, folder / "software")
         spec = replace(spec, software=packed.bundle)
         give_to_jobs(folder / "software")

@@ -1,0 +1,158 @@
+"""Makes the software that an `environment.yml` or a `requirements.txt` describes, for Linux, on any system.
+
+Nothing of a package is run here. The reasons are in journal/environments-from-files.md.
+"""
+
+import logging
+import re
+import shlex
+import shutil
+import tarfile
+import time
+import zipfile
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from functools import partial
+from pathlib import Path
+
+import msgspec
+import zstandard
+from msgspec.structs import replace
+
+from tidepool.client.cache_folder import KEEP_SECONDS, cache_folder
+from tidepool.client.environments import conda, wheels
+from tidepool.client.environments.layers import Environment, Layer, Member, keep, key_of, made_file, recall
+from tidepool.client.environments.packages import Package, downloaded
+from tidepool.client.environments.request import Request, read_request, refusal
+from tidepool.client.progress import Progress, ignore
+from tidepool.model.errors import Code, TidepoolError
+from tidepool.model.job_paths import ACTIVATE, OWN_SOFTWARE
+
+DOWNLOADS = 6
+_ACTIVATION = re.compile(rb"etc/conda/activate\.d/[^/]+\.sh")
+_POST_LINK = re.compile(rb"bin/\.(.+)-post-link\.sh")
+# Packages' scripts are written for bash, and may print, read, or change the arguments or the shell's options.
+_ACTIVATE = """#!/bin/sh
+[ "$BASH_VERSION" ] || ! command -v bash >/dev/null || exec bash "$0" "$@"
+export CONDA_PREFIX={prefix}
+tidepool_activate() {{ {scripts} set +eu; }}
+tidepool_activate </dev/null >&2
+{variables}
+exec "$@"
+"""
+
+log = logging.getLogger(__name__)
+
+
+def environment_of(file: Path, architecture: str, progress: Progress = ignore) -> Environment:
+    try:
+        return _Maker(file.absolute(), architecture, progress).make()
+    except TidepoolError as error:
+        code, why = error.code, error.message
+    except OSError as error:
+        code, why = Code.UNFIT_MACHINE, f"{error}."
+    raise TidepoolError(code, f"Cannot make the environment of {str(file)!r}. {why}")
+
+
+class _Maker:
+    """The same request keeps its packages. When a file changes, it keeps those that still fit."""
+
+    def __init__(self, file: Path, architecture: str, progress: Progress) -> None:
+        self._file, self._architecture, self._progress = file, architecture, progress
+        self._cache = cache_folder("environments")
+        self._cache.mkdir(0o700, parents=True, exist_ok=True)
+
+    def make(self) -> Environment:
+        request = read_request(self._file)
+        folder = str(self._file.parent) if request.pip else ""
+        solved = self._cache / key_of((request, folder, self._architecture))
+        latest = self._cache / key_of((bytes(self._file), request.channels, self._architecture))
+        known, earlier = (_packages_in(each) for each in (solved, latest))
+        packages = [each for each in known if each.record]
+        if not known:
+            before = [each for each in earlier if each.record]
+            packages = conda.solve(request, self._architecture, before, self._cache)
+        python = next((each for each in packages if each.name == "python"), None)
+        site = conda.site_packages(python) if python else ""
+        layers = self._layers(packages, site)
+        if python and request.pip:
+            installed, chosen = wheels.installed_in(layers, site), known[len(packages) :]
+            if not known:
+                before = [each for each in earlier if not each.record]
+                chosen = wheels.solve(
+                    request, self._file.parent, self._architecture, python, installed, before
+                )
+            replaced = {installed[each.name].layer for each in chosen if each.name in installed}
+            layers = [_without_modules(each, site) if each in replaced else each for each in layers]
+            packages, layers = packages + chosen, layers + self._layers(chosen, site)
+        environment = Environment([*layers, self._own_layer(request, packages, layers)])
+        paths = [each.path for each in environment.entries]
+        environment.bundle = replace(environment.bundle, activates=ACTIVATE.encode() in paths)
+        if names := [found[1].decode() for found in map(_POST_LINK.fullmatch, paths) if found]:
+            log.warning("The post-link scripts of these packages are not run: %s.", ", ".join(names))
+        for each in (solved, latest):
+            keep(each, msgspec.msgpack.encode(packages))
+        self._drop_unused()
+        return environment
+
+    def _layers(self, packages: list[Package], site: str) -> list[Layer]:
+        layers, size, threads = [], 0, ThreadPoolExecutor(DOWNLOADS)
+        try:
+            for layer in threads.map(partial(self._layer, site), packages):
+                layers.append(layer)
+                size += sum(part.size for part in layer.parts)
+                self._progress(size, size * len(packages) // len(layers))
+        finally:
+            threads.shutdown(cancel_futures=True)
+        return layers
+
+    def _layer(self, site: str, package: Package) -> Layer:
+        site = site if not package.record or conda.is_for_any_python(package) else ""
+
+        def members() -> Iterator[Member]:
+            with downloaded(package, self._cache) as file:
+                try:
+                    yield from (
+                        conda.members(file, site)
+                        if package.record
+                        else wheels.members(file, site, package.name)
+                    )
+                except (tarfile.TarError, zipfile.BadZipFile, zstandard.ZstdError, ValueError) as error:
+                    raise refusal(
+                        f"The file of {package.name} {package.version} is damaged: {error}."
+                    ) from None
+
+        return Layer(self._cache, (package.sha256 or package.url, site), members)
+
+    def _own_layer(self, request: Request, packages: list[Package], layers: list[Layer]) -> Layer:
+        listed = "".join(f"# {each.name} {each.version}\n" for each in packages)
+        files = {"conda-meta/history": listed}  # by which programs know a conda environment
+        paths = {each.path for layer in layers for each in layer.entries if _ACTIVATION.fullmatch(each.path)}
+        if paths or request.variables:
+            files[ACTIVATE] = _ACTIVATE.format(
+                prefix=OWN_SOFTWARE,
+                scripts="".join(f". {OWN_SOFTWARE}/{shlex.quote(path.decode())}; " for path in sorted(paths)),
+                variables="\n".join(
+                    f'[ "${{{name}+set}}" ] || export {name}={shlex.quote(value)}'
+                    for name, value in request.variables.items()
+                ),
+            )
+        return Layer(
+            self._cache, files, lambda: (made_file(n, text.encode(), 0o755) for n, text in files.items())
+        )
+
+    def _drop_unused(self) -> None:
+        for each in self._cache.iterdir():
+            with suppress(OSError):
+                if each.stat().st_mtime < time.time() - KEEP_SECONDS:
+                    shutil.rmtree(each) if each.is_dir() else each.unlink()
+
+
+def _packages_in(file: Path) -> list[Package]:
+    return msgspec.msgpack.decode(kept, type=list[Package]) if (kept := recall(file)) else []
+
+
+def _without_modules(layer: Layer, site: str) -> Layer:
+    """As pip removes a conda package's modules before it installs another version."""
+    return layer.without({each.path for each in layer.entries if each.path.startswith(f"{site}/".encode())})

@@ -1,0 +1,164 @@
+"""`software` as an environment.yml or a requirements.txt."""
+
+import hashlib
+import os
+import shutil
+import tarfile
+from pathlib import Path
+
+import pytest
+
+from tests.channels import BUILT_IN, PYTHON, SITE, channel  # noqa: F401
+from tidepool.client.environments import environment_of
+from tidepool.files import tree
+from tidepool.files.bundle import Kind
+from tidepool.files.unpack import unpack
+from tidepool.model.errors import TidepoolError
+
+pytestmark = pytest.mark.usefixtures("channel")
+
+
+@pytest.fixture
+def packages(request):
+    return request.getfixturevalue("channel")
+
+
+@pytest.fixture
+def make(tmp_path):
+    def make(text, name="environment.yml"):
+        (tmp_path / name).write_bytes(text if isinstance(text, bytes) else text.encode())
+        return environment_of(tmp_path / name, "x86_64")
+
+    return make
+
+
+@pytest.fixture
+def installed(make, tmp_path):
+    def installed(*words):
+        made = make(*words)
+        shutil.rmtree(top := tmp_path / "software", ignore_errors=True)
+        for entry in unpack(made.bundle, made.blob, top):
+            if entry.kind is Kind.FILE:  # as a host checks its cache
+                with (top / os.fsdecode(entry.path)).open() as file:
+                    assert tree.scan(file.fileno()).is_that_of(entry)
+        return top
+
+    return installed
+
+
+def test_packages_are_laid_out_for_software_with_links_modes_and_twins_by_case(packages, installed):
+    files = {
+        "bin/tool": f"#!{BUILT_IN}/bin/python",
+        "lib/x.so": f"a\0{BUILT_IN}/b:{BUILT_IN}\0c" + "\0" * 9000,
+    }
+    files |= {"lib/a": "lower", "lib/A": "upper", "lib64": (tarfile.SYMTYPE, "lib")}
+    packages.add("base", "1", files | {"lib/shared": "base", "lib/twin": (tarfile.LNKTYPE, "lib/shared")})
+    packages.add("after", "1", {"lib64/shared": "after"}, depends=["base"])
+    packages.add("pure", "1", {"site-packages/p.py": ""}, ["p = p:a.b"], noarch="python", depends=["python"])
+    top = installed("dependencies: [after, pure]")
+    assert (top / "bin/tool").read_text() == "#!/software/bin/python" and os.access(top / "bin/tool", os.X_OK)
+    program = (top / "lib/x.so").read_text()
+    assert (
+        program.startswith("a\0/software/b:/software\0")
+        and program.index("c") == files["lib/x.so"].index("\0c") + 1
+    )
+    assert [(top / "lib" / name).read_text() for name in ("a", "A", "shared", "twin")] == [
+        "lower",
+        "upper",
+        "after",
+        "base",
+    ]
+    assert (top / "lib64").readlink() == Path("lib") and (top / SITE / "p.py").exists()
+    assert "sys.exit(a.b())" in (top / "bin/p").read_text()
+
+
+def test_wheels_are_for_linux_and_use_what_conda_has(packages, installed):
+    metadata = {f"{SITE}/base-1.0.dist-info/METADATA": "Name: base\nVersion: 1.0\n"}
+    packages.add("base", "1.0", metadata | {f"{SITE}/base.py": "conda", f"{SITE}/old.py": ""})
+    scripts = {
+        "top-1.data/scripts/s": "#!python\n",
+        "top-1.dist-info/entry_points.txt": "[console_scripts]\nT=top:f",
+    }
+    for platform in ("manylinux_2_17_x86_64", "manylinux_2_99_x86_64", "win_amd64", "macosx_11_0_arm64"):
+        needs = ["base", "absent; sys_platform != 'linux'"]
+        packages.add_wheel("top", "1", {"top.py": platform} | scripts, needs, f"py3-none-{platform}")
+    top = installed("dependencies: [base, pip: [top]]")
+    assert (top / SITE / "top.py").read_text() == "manylinux_2_17_x86_64"
+    assert (top / "bin/s").read_text() == "#!/software/bin/python\n" and os.access(top / "bin/T", os.X_OK)
+    packages.add_wheel("base", "2.0", {"base.py": "wheel"})
+    assert (
+        installed("dependencies: [base, pip: [top, base]]", "b.yml") / SITE / "base.py"
+    ).read_text() == "conda"
+    top = installed("dependencies: [base, pip: [base>1]]")
+    assert (top / SITE / "base.py").read_text() == "wheel" and not (top / SITE / "old.py").exists()
+
+
+def test_an_added_package_changes_no_other_and_a_second_time_needs_no_channel(packages, make):
+    packages.add("big", "1", {"big": os.urandom(50_000).hex()})
+    packages.add_wheel("wide", "1", {"wide.py": os.urandom(50_000).hex()})
+    first = make("dependencies: [big, pip: [wide]]")
+    packages.add("big", "2", {"big": ""})
+    packages.add_wheel("wide", "2", {})
+    packages.add("added", "1", {"added": "x"})
+    second = make("dependencies: [added, big, pip: [wide]]")
+    new = {
+        digest: size for digest, size in second.manifest.parts.items() if digest not in first.manifest.parts
+    }
+    assert second.bundle.size > first.bundle.size and sum(new.values()) < 1000
+    shutil.rmtree(packages.folder.parent)
+    assert make("dependencies: [added, big, pip: [wide]]").bundle == second.bundle
+
+
+@pytest.mark.parametrize("encoding", ["utf-8", "utf-8-sig", "utf-16"])
+def test_files_from_windows_are_read_and_so_is_a_change_to_an_included_one(
+    packages, installed, tmp_path, encoding
+):
+    for version in "12":
+        packages.add_wheel("one", version, {"one.py": version})
+    for version in "12":
+        (tmp_path / "more.txt").write_text(f"# é\r\none=={version}  # pinned\r\n", encoding)
+        for name, text in (
+            ("requirements.txt", "-r more.txt\r\n"),
+            ("environment.yml", f"dependencies:\r\n- python={PYTHON}  # é\r\n- pip:\r\n  - -r more.txt\r\n"),
+        ):
+            assert (installed(text.encode(encoding), name) / SITE / "one.py").read_text() == version
+
+
+def test_listed_hashes_are_checked(packages, make):
+    digest = hashlib.sha256(packages.add_wheel("one", "1", {}).read_bytes()).hexdigest()
+    assert make(f"one==1 \\\n  --hash=sha256:{digest}", "requirements.txt").bundle
+    with pytest.raises(TidepoolError, match="hash"):
+        make(f"one==1 --hash=sha256:{'0' * 64}", "requirements.txt")
+
+
+def test_a_damaged_cache_is_made_afresh(packages, make, installed, tmp_path):
+    make("dependencies: [python]")
+    for file in (tmp_path / "cache").glob("tidepool/environments/*/" + "?" * 64):
+        file.write_bytes(b"torn")
+    assert (installed("dependencies: [python]") / "bin/python").exists()
+
+
+@pytest.mark.parametrize(
+    ("text", "cause"),
+    [
+        ("dependencies: [absent]", "absent"),
+        ("dependencies: [python=2]", "python"),
+        ("dependencies: ['python >>> 3']", "names no conda package"),
+        ("dependencies: [pip: [source]]", "source.*take such a package from conda-forge"),
+        ("dependencies: [pip: [absent]]", "absent"),
+        ("dependencies: [pip: [-e .]]", "is source code"),
+        ("dependencies: [pip: ['a @ git+file:///a']]", "is source code"),
+        ("dependencies: [python]\ndependencies: [python]", "twice"),
+        ("dependencies: [python\n", "line 1"),
+        ("dependecies: [python]", "dependencies"),
+        ("dependencies: [python]\nchannels: [./absent]", "absent"),
+        ("dependencies: [swapped]", "hash"),
+        ("dependencies: [climber]", "outside"),
+    ],
+)
+def test_what_cannot_be_made_is_refused_with_its_cause(packages, make, text, cause):
+    (packages.wheels / "source-1.tar.gz").touch()
+    packages.add("swapped", "1", {}).write_text("other")
+    packages.add("climber", "1", {"../up": ""})
+    with pytest.raises(TidepoolError, match=f"(?s)Cannot make the environment of .*{cause}"):
+        make(text)
