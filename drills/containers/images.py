@@ -14,7 +14,11 @@ from pathlib import Path
 
 
 def oci_layout(
-    folder: Path, layers: Sequence[bytes], env: Sequence[str] = (), architecture: str = "amd64"
+    folder: Path,
+    layers: Sequence[bytes],
+    env: Sequence[str] = (),
+    architecture: str = "amd64",
+    user: str = "",
 ) -> Path:
     """Each layer is a tar archive."""
     (blobs := folder / "blobs" / "sha256").mkdir(parents=True)
@@ -29,7 +33,12 @@ def oci_layout(
 
     listed = [put("layer.v1.tar", layer) for layer in layers]
     rootfs = {"type": "layers", "diff_ids": [each["digest"] for each in listed]}
-    settings = {"architecture": architecture, "os": "linux", "config": {"Env": env}, "rootfs": rootfs}
+    settings = {
+        "architecture": architecture,
+        "os": "linux",
+        "config": {"Env": env, "User": user},
+        "rootfs": rootfs,
+    }
     config = put("config.v1+json", json.dumps(settings).encode())
     manifest = put(
         "manifest.v1+json", json.dumps({"schemaVersion": 2, "config": config, "layers": listed}).encode()

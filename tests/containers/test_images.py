@@ -12,6 +12,7 @@ from drills.containers import images
 from tests.containers.small import layer, link
 from tidepool.client.containers import packed_container, room
 from tidepool.files.bundle import Kind, read_index
+from tidepool.files.unpack import unpack
 from tidepool.model.errors import TidepoolError
 
 
@@ -31,6 +32,13 @@ def test_the_same_layers_give_the_same_bundle_in_every_format(tmp_path):
         assert (
             len({packed(each)[0] for each in (layout, zipped, images.archive(layout, "oci"), *pushed)}) == 1
         )
+
+
+def test_the_home_of_an_images_user_is_among_its_variables(tmp_path):
+    users = layer(None, ("etc/passwd", b"root:x:0:0::/root:\nada:x:1000:1000::/home/ada:/bin/sh\n"))
+    with packed_container(images.oci_layout(tmp_path / "a", [users], user="1000:1000"), "x86_64") as made:
+        unpack(made.bundle, made.blob, tmp_path / "files")
+    assert (tmp_path / "files/variables").read_text() == "HOME=/home/ada\0"
 
 
 def test_layers_in_zstd_are_unpacked(tmp_path):

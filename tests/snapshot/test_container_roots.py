@@ -54,6 +54,18 @@ async def test_it_sees_only_the_image_read_only_and_has_no_privilege(run):
     assert await run(script, env={"B": "job"}) == expected.split()
 
 
+async def test_its_home_and_temporary_folder_can_be_written_and_its_users_packages_found(run, root):
+    for name, text in {".cache/model": "m" * 20_000, ".rc": "old\n", ".local/lib/x": ""}.items():
+        (file := root / "home/ada" / name).parent.mkdir(parents=True, exist_ok=True)
+        file.write_text(text)
+    root.with_name("variables").write_text(
+        "HOME=/home/ada\0TMPDIR=/var/lib\0XDG_CACHE_HOME=/home/ada/.cache\0"
+    )
+    script = """set -e; echo new >>~/.rc; cat ~/.rc; mkdir $XDG_CACHE_HOME/tool $TMPDIR/a; ls ~/.cache
+    stat -Lc %s ~/.cache/model; echo $PYTHONUSERBASE"""
+    assert await run(script) == ["old", "new", "model", "tool", "20000", "/home/ada/.local"]
+
+
 async def test_software_and_data_are_shown_among_its_files(run, root, tmp_path):
     for file in (root / "data/images", root / "opt/images", tmp_path / "own/file"):
         file.parent.mkdir()

@@ -2,6 +2,7 @@
 
 import hashlib
 import io
+import os
 import re
 import tarfile
 import zlib
@@ -123,4 +124,15 @@ def _unpack(source: list[str], architecture: str, root: Path) -> list[str]:
         raise TidepoolError(Code.INVALID, f"The container's configuration is damaged: {error}.") from None
     tools.require_architecture(described.architecture, architecture)
     run("umoci", "--log=error", "raw", "unpack", "--rootless", "--image=layers:image", root.name)
-    return (described.config or Settings()).env or []
+    settings = described.config or Settings()
+    return [*_home_of(settings.user or "", root), *(settings.env or ())]  # the later one wins
+
+
+def _home_of(user: str, root: Path) -> list[str]:
+    """As Docker sets it for an image that names a user, whose settings and packages may lie there."""
+    name, file = user.partition(":")[0], root / "etc/passwd"
+    if name in ("", "0", "root") or os.path.realpath(file) != f"{root.resolve()}/etc/passwd":
+        return []
+    lines = file.read_text(errors="replace") if os.path.isfile(file) and os.access(file, os.R_OK) else ""
+    rows = (line.split(":") for line in lines.splitlines())
+    return [f"HOME={row[5]}" for row in rows if len(row) > 5 and name in (row[0], row[2])][:1]

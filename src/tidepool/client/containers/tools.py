@@ -26,6 +26,7 @@ class Image(NamedTuple):
 class Settings(Struct, rename="pascal"):
     """The `config` of an OCI image."""
 
+    user: str | None = None
     env: list[str] | None = None
 
 

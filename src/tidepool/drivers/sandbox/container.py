@@ -11,11 +11,11 @@ from pathlib import Path, PurePosixPath
 
 from tidepool.drivers.sandbox import folders
 from tidepool.drivers.sandbox.init import work
-from tidepool.drivers.sandbox.init.container import NEW_ROOT
+from tidepool.drivers.sandbox.init.container import HOME, IMAGES_HOME, NEW_ROOT
 from tidepool.files.containers import MAX_VARIABLES_BYTES, ROOT, VARIABLES, parse_variables
 from tidepool.files.cursor import READ_AND_SEARCH
 from tidepool.model.errors import TidepoolError
-from tidepool.model.job_paths import WORK
+from tidepool.model.job_paths import SCRATCH, TMP, WORK
 
 INIT = "tidepool.drivers.sandbox.init.container"
 DEFAULT_PATH = "/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin"
@@ -23,6 +23,7 @@ MAX_ENTRIES = 1000  # in the folders that are made afresh
 _MOST_LINKS = 40  # in one path, as in Linux
 _WHOLLY_OURS = ("/run", "/sys", "/proc", "/dev")
 _OUR_FILES = ("/etc/passwd", "/etc/group", "/etc/hosts")
+_FOR_TEMPORARY_FILES = ("TMPDIR", "TMP", "TEMP")
 _SCRIPTS = ".singularity.d/env"
 # How many words follow each of bubblewrap's options. The last of them is a path in the sandbox.
 _PLACING = dict.fromkeys(("--dev", "--dir", "--proc", "--remount-ro", "--tmpfs"), 1) | dict.fromkeys(
@@ -41,6 +42,21 @@ def is_the_sandboxes(path: str) -> bool:
 
 
 def variables(image: Path) -> dict[str, str]:
+    """Where they name a folder that a job must write, they get one that it can."""
+    given = _as_given(image)
+    home = given.get("HOME", "/root").rstrip("/")
+    given |= {name: TMP for name in _FOR_TEMPORARY_FILES if given.get(name, TMP) not in (*SCRATCH, WORK)}
+    if _folder_in(image / ROOT, f"{home}/.local/lib"):  # from `pip install --user`
+        given.setdefault("PYTHONUSERBASE", f"{home}/.local")
+    if "HOME" in given and home not in (*SCRATCH, WORK):
+        for name, value in given.items():
+            if name.startswith("XDG_") and name.endswith("_HOME") and value.startswith(f"{home}/"):
+                given[name] = HOME + value.removeprefix(home)
+        given |= {"HOME": HOME, IMAGES_HOME: home}
+    return given
+
+
+def _as_given(image: Path) -> dict[str, str]:
     try:
         with folders.open_under(image, VARIABLES) as file:
             return {"PATH": DEFAULT_PATH} | parse_variables(file.read(MAX_VARIABLES_BYTES + 1))
@@ -68,6 +84,7 @@ def script(
         *(f"unset {name}" for name in defaults),
         f'tidepool_set() {{ for _f in /{_SCRIPTS}/*.sh; do if [ -f "$_f" ]; then . "$_f"; fi; done; }}',
         "tidepool_set",
+        *(f'[ -w "${{{name}:-{TMP}}}" ] || {name}={TMP}' for name in ("HOME", *_FOR_TEMPORARY_FILES)),
         *(
             f'export {name}={shlex.quote(value)}"${{{name}:+ ${name}}}"'  # the later option wins
             if name == "JAVA_TOOL_OPTIONS"
