@@ -70,6 +70,11 @@ class Agent(Shell):
         self.core.paused_seconds = self.process.slept_seconds
         for effect in self.core.handle(event, self.process.now):
             self._do(effect)
+        if isinstance(event, events.Lending) and not event.lending:
+            require(not self.executing, "the owner", f"{self.machine.node} runs a job after a reclaim")
+        if isinstance(event, events.MemoryWanted):
+            kept = [each.run.job for each in self.workers.values() if each.is_halted and not each.run.fate]
+            require(not kept, "the owner", f"{self.machine.node} keeps {kept} in memory that is wanted")
         if isinstance(event, events.Lending) and not event.lending and self.in_memory:
             self.process.after(0.1, self._give_up_drafts)
         if (moment := self.core.next_wake) < self._alarm_at:

@@ -1,5 +1,7 @@
 """A lent desktop, and the things that can happen to it."""
 
+from random import Random
+
 from drills.chaos.agent import Agent
 from drills.chaos.disk import Disk, Key
 from drills.chaos.hardware import Hardware
@@ -76,8 +78,11 @@ class Machine(Hardware):
         self.is_lent = lending
         if not lending:
             self._befall("its host was reclaimed")
-        if self.agent:
-            self.agent.process.run(self.agent.tell, events.Lending(lending))
+        if agent := self.agent:
+            owner = Random(f"{self.node} {self._world.clock.now}")  # so that the rest draw as they would
+            agent.process.run(agent.tell, events.Lending(lending, saves=owner.random() < 0.8))
+            if not lending and owner.random() < 0.3:
+                agent.process.after(owner.expovariate(1.0), agent.tell, events.MemoryWanted())
 
     def become(self, desktop: Desktop) -> None:
         self.former_desktops.append(self.desktop)

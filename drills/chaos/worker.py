@@ -43,7 +43,7 @@ class Worker:
         self._may_go_on: Reply[None] = Reply()
         self._uploaded = order.record.output
         self._receipts: list[SegmentReceipt] = []
-        self._is_uploading = self._is_prepared = self._is_due = self._is_up = False
+        self._is_uploading = self._is_prepared = self._is_due = self._is_up = self.is_halted = False
         self._due_at = 0.0
         self._answer_seconds = 0.0  # the longest from being due to a capture
         self._answers_at_once = order.spec.snapshots and agent.world.layout.imitates_snapshots
@@ -61,6 +61,10 @@ class Worker:
             case effects.SetDue():
                 self._is_due, self._due_at = True, self._agent.process.now
                 self._answer_soon(effect.patience)
+            case effects.Halt():
+                self.is_halted = True
+                self._halt()
+                self._agent.process.after(PAUSE_SECONDS, self._agent.tell, events.SafePoint(*self._names))
             case effects.Continue():
                 self._may_go_on.give(None)
                 self._answer_soon()
@@ -77,7 +81,8 @@ class Worker:
                 self._world.oracle.uploading(self.run, effect.epoch)
                 self._begin(self._upload_end, effect)
             case effects.Kill():
-                self.run.fate = self.run.fate or Outcome(Cause.TIME_LIMIT)
+                if self.run.machine.is_lent and not self.is_halted:
+                    self.run.fate = self.run.fate or Outcome(Cause.TIME_LIMIT)
                 self._halt()
 
     def _is_near_limit(self, capture: effects.Capture) -> bool:

@@ -360,7 +360,7 @@ def test_an_exit_just_before_a_shutdown_is_a_lost_instance(outcome):
 
 def test_a_reclaimed_host_loses_its_job_takes_nothing_and_serves_its_copies():
     host = Script().run().save(FIRST)
-    assert host.tell(events.Lending(False)) == "Remove"
+    assert host.tell(events.Lending(False, saves=False)) == "Remove"
     assert (host.instance.ending.outcome.cause, host.vitals.lending) == (Cause.LOST, False)
     host.tell(transfer(FIRST, job="8"))
     assert host.work == [TransferFailed("8", "t", TransferFault.FULL)]

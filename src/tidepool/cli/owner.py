@@ -62,6 +62,12 @@ def host() -> None:
 )
 @click.option("--idle-command", metavar="COMMAND", help="Lend it only while that shell command exits with 0.")
 @click.option(
+    "--on-reclaim",
+    type=click.Choice(["save", "kill"]),
+    default="save",
+    help="When it is taken back, its jobs stop at once. Whether they are then saved.  [default: save]",
+)
+@click.option(
     "--serve-in-use/--no-serve-in-use",
     default=True,
     help="Whether it serves its copies while it is not lent.  [default: it does]",
@@ -144,7 +150,7 @@ def host_run(directory: Path) -> None:
 @host.command("reclaim")
 @directory_argument
 def host_reclaim(directory: Path) -> None:
-    """Take the machine back: its jobs go elsewhere, until `lend`."""
+    """Take the machine back: its jobs stop at once and go elsewhere, until `lend`."""
     from tidepool.host.lending import owner
 
     with writing_in(directory):
@@ -181,15 +187,19 @@ def host_status(directory: Path) -> None:
         rows.append(("Lent", f"no: its agent is not running{reclaimed}"))
     else:
         why = "it is set to be lent always" if lent.always else "it is idle"
+        saving = f" ({now.vacating} stopped, and being saved)" if now.vacating else ""
         rows += [
             ("Lent", f"no: {now.reason}" if now.reason else f"yes: {why}"),
             ("Pool", "in touch" if now.in_touch else "out of touch"),
-            ("Jobs", f"{now.jobs} of at most {lent.slots}"),
+            ("Jobs", f"{now.jobs}{saving} of at most {lent.slots}"),
             ("Copies", format_size(now.copy_bytes)),
             ("Written", f"{format_size(now.written)} in the last 24 hours"),
         ]
     in_use = "serves the copies that it has" if lent.serve_in_use else "leaves the pool, and serves nothing"
-    click.echo(fields([*rows, ("Limits", _limits(lent)), ("When", _when_lent(lent)), ("Otherwise", in_use)]))
+    saves = lent.on_reclaim == "save" and lent.serve_in_use
+    otherwise = f"{'stops its jobs and saves them' if saves else 'kills its jobs'}; {in_use}"
+    rows += [("Limits", _limits(lent)), ("When", _when_lent(lent)), ("Otherwise", otherwise)]
+    click.echo(fields(rows))
 
 
 @host.command("leave")

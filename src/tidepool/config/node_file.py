@@ -2,7 +2,7 @@
 
 import os
 import platform
-from typing import Annotated
+from typing import Annotated, Literal
 
 from msgspec import Meta, Struct, field, json, structs
 
@@ -19,6 +19,7 @@ from tidepool.net.addresses import checked_listen_address
 _SIZES = ("memory", "disk", "default_quota", "daily_writes")
 LEAST_NETWORK_RATE = 125_000  # any slower, and transfers would time out
 LEAST_DAILY_WRITES = 1 << 20
+OnReclaim = Literal["save", "kill"]
 
 
 class BrokerSettings(Struct, frozen=True):
@@ -40,6 +41,7 @@ class HostSettings(Struct, frozen=True):
     hours: tuple[Annotated[str, parsed_by(checked_period)], ...] = ()
     busy_cores: Annotated[float, Meta(gt=0, le=1 << 31)] = 0.75  # of other work, above which it is not idle
     idle_command: str | None = None  # for the shell; the machine is idle only while it exits with 0
+    on_reclaim: OnReclaim = "save"  # whether its jobs are saved once they have been stopped
     serve_in_use: bool = True
     stay_awake: bool = True  # while it is lent and has jobs or copies
     network_rate: Rate | None = None  # each way

@@ -24,6 +24,7 @@ from tidepool.host.instance.worker import Worker
 from tidepool.host.instance.workplace import Services, Workplace
 from tidepool.host.lending.status import Status
 from tidepool.host.lending.throttle import Throttle
+from tidepool.host.lending.vacating import put_owner_first
 from tidepool.host.mishaps import CoreFailed, Mishaps
 from tidepool.host.peers.copies import HostPeers
 from tidepool.host.peers.meetings import Meetings
@@ -90,7 +91,7 @@ class Agent:
         self._clock = WakingClock()
         self._memory = memory
         self._group = group
-        throttle = Throttle(core.offer.network_rate)
+        self._throttle = throttle = Throttle(core.offer.network_rate)
         vault = VaultClient(to_vault, self.link.brokers, throttle=throttle, near=self.link.near_brokers)
         self._vault_line = vault.line
         self._shared = SharedInputs(meetings, self.spawn, throttle, self.link.send, mishaps)
@@ -119,6 +120,7 @@ class Agent:
         self._tasks: set[asyncio.Task[None]] = set()
         self._alarm: asyncio.Task[None] | None = None
         self._alarm_at = inf
+        self._vacating: asyncio.Task[None] | None = None
         self._over = False
         self._last_steps: set[tuple[JobId, type]] | None = None  # of its jobs' saves, once it is stopping
         self.spawn(self._clock.keep_ticking())
@@ -140,7 +142,7 @@ class Agent:
     def status(self, written: int, in_cgroups: bool) -> Status:
         core, used = self._core, self.adapter.store.used()
         status = Status(core.reason, core.instances, used, self.link.is_connected, written, in_cgroups)
-        return replace(status, unsafe=core.offer.unsafe)
+        return replace(status, unsafe=core.offer.unsafe, vacating=core.vacating)
 
     def spawn(self, work: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
         task = self._group.create_task(work)
@@ -223,6 +225,8 @@ class Agent:
             self._last_steps.add((event.job, type(event)))
         if isinstance(event, events.Lending):
             self.link.set_present(event.serving)
+            if self._core.vacating and not self._vacating:
+                self._vacating = self.spawn(self._vacate())
         if not isinstance(event, events.SafePoint):
             self._divide_disk()
         self._set_alarm()
@@ -294,7 +298,8 @@ class Agent:
         self.adapter.overflow_room = max(spare - exported, 0) - beyond  # dead space gives way
         self.adapter.memory.limit_overflow(self.adapter.overflow_room)
         self.adapter.is_crowded = self._core.is_crowded
-        self.adapter.memory.divide(self._core.draft_bytes)
+        self.adapter.memory.most_for_drafts = self._core.draft_bytes
+        self.adapter.memory.divide(self._core.saving_bytes)
         self._inputs.trim(lent // INPUTS_SHARE_OF_DISK, store.room() // 2, self._core.has_any_of)
 
     def _set_alarm(self) -> None:
@@ -303,6 +308,13 @@ class Agent:
             if self._alarm:
                 self._alarm.cancel()
             self._alarm_at, self._alarm = moment, self.spawn(self._wake(moment))
+
+    async def _vacate(self) -> None:
+        while self._core.vacating:
+            await put_owner_first(
+                lambda: self._core.vacating > 0, lambda: self.tell(events.MemoryWanted()), self._throttle.up
+            )
+        self._vacating = None
 
     async def _count_error(self, job: JobId, error: Exception) -> None:
         with self._mishaps.containing(job, "deciding for its instance"):

@@ -69,6 +69,7 @@ class MemoryBudget:
         self._store, self._spawn, self._tell, self._trim = store, spawn, tell, trim
         self._mishaps = mishaps
         self.admission = Admission()
+        self.most_for_drafts: float = inf  # from the next `divide` on
         self._spare = 0  # with what may be borrowed
         self._most_overflow: float = inf
         self._granted: WeakKeyDictionary[Tracker, int] = WeakKeyDictionary()  # and perhaps not yet taken
@@ -86,7 +87,7 @@ class MemoryBudget:
     @property
     def drafts_overdraw(self) -> bool:
         """Whether they alone take more than there is."""
-        return self._store.memory_used() > self._spare
+        return self._store.memory_used() > min(self._spare, self.most_for_drafts)
 
     def limit_overflow(self, room: int) -> None:
         """To so much more of the disk than held pages take now."""
@@ -95,7 +96,7 @@ class MemoryBudget:
     def divide(self, spare: int) -> None:
         """Between runners' held pages, which come first, and drafts."""
         self._spare = spare
-        self._store.set_memory_limit(max(spare - self._held(), 0))
+        self._store.set_memory_limit(int(min(max(spare - self._held(), 0), self.most_for_drafts)))
         self._trim()
         if self._held(granted=False) > spare and not self._shrinking:
             self._shrinking = self._spawn(self._shrink())

@@ -64,7 +64,7 @@ class InstanceReport(Struct, frozen=True):
     cramped_captures: int = 0  # snapshots that found no room
     awaited: str = ""  # names the processes that have outlived its command
     grown: Resources | None = None  # what its host has raised its limits to, until its record has that
-    stays_stopped: bool = False  # at a limit, until it is saved or its record says that it has no holders
+    stays_stopped: bool = False  # for its last save, at a limit or a reclaim
 
 
 class Holding(Message, frozen=True):

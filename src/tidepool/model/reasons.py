@@ -36,6 +36,7 @@ class Reason(StrEnum):
     SAVES_SLOWED = "saves_slowed"
     SAVE_WAITS_FOR_LINK = "save_waits_for_link"
     SAVING_BEFORE_HOLD = "saving_before_hold"
+    SAVING_AFTER_RECLAIM = "saving_after_reclaim"  # its host's owner is back, and it has been stopped
     RESIZED = "resized"  # how an instance ended, that an edit made too large for its host
     WAITING_FOR_PROCESSES = "waiting_for_processes"  # that have outlived its command
 

@@ -4,7 +4,7 @@ import os
 import shutil
 from pathlib import Path
 
-from tidepool.config.node_file import HostSettings
+from tidepool.config.node_file import HostSettings, OnReclaim
 from tidepool.model.flavours import Vms
 from tidepool.model.limits import check_name
 from tidepool.model.spec import GIB, Resources
@@ -22,6 +22,7 @@ def host_settings(
     always: bool = False,
     hours: tuple[str, ...] = (),
     idle_command: str | None = None,
+    on_reclaim: OnReclaim = "save",
     serve_in_use: bool = True,
     stay_awake: bool = True,
     network_rate: int | None = None,
@@ -47,6 +48,7 @@ def host_settings(
         always=always,
         hours=hours,
         idle_command=idle_command,
+        on_reclaim=on_reclaim,
         serve_in_use=serve_in_use,
         stay_awake=stay_awake,
         network_rate=network_rate,

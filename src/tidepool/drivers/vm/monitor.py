@@ -39,6 +39,7 @@ ANSWER_SECONDS = 300.0  # for QEMU, as `Patience` counts them
 FULL_SHARE = 0.9  # of a drive, if its guest tells nothing
 READ_BYTES, PIPE_BYTES, MOST_AHEAD_BYTES = 1 << 20, 1 << 16, 8 << 20
 PUNCH_HOLE = 3  # FALLOC_FL_KEEP_SIZE | FALLOC_FL_PUNCH_HOLE
+IN_CREATE = 0x100
 MIB = 1 << 20
 LOG = Path("/tmp/qemu.log")
 PAUSES = Path("/tmp/pauses")  # a line for each: seconds until the guest ran again, and bytes in use
@@ -84,6 +85,18 @@ class Stream:
         if (whole := self._passed // MIB * MIB) > self._freed:
             libc.fallocate(self._file, PUNCH_HOLE, 0, whole)
             self._freed = whole
+
+
+class Call:
+    """Tells at once when a safe point falls due, as the host's owner may be waiting for the guest to stop."""
+
+    def __init__(self) -> None:
+        news = libc.inotify_init1(os.O_CLOEXEC)  # a user may have only so many, and then the next look tells
+        libc.inotify_add_watch(news, os.fsencode(os.path.dirname(os.environ["TIDEPOOL_DUE"])), IN_CREATE)
+        self._news = [news] if news >= 0 else []
+
+    def comes_within(self, seconds: float) -> bool:
+        return any(os.read(each, PIPE_BYTES) for each in select.select(self._news, [], [], seconds)[0])
 
 
 class Patience:
@@ -342,7 +355,7 @@ def offer_safe_point(qemu: Qemu, streams: "list[Stream]") -> None:
 
 def watch(qemu: Qemu, streams: "list[Stream]", disk_limit: "int | None") -> "Ending | None":
     """None if QEMU ends first."""
-    rested_at, starved_looks = 0.0, 0
+    rested_at, starved_looks, call = 0.0, 0, Call()
     while qemu.process.poll() is None:
         for stream in streams:
             stream.pass_on(qemu)
@@ -363,7 +376,8 @@ def watch(qemu: Qemu, streams: "list[Stream]", disk_limit: "int | None") -> "End
         if not is_starved and time.monotonic() >= rested_at and guest.due():
             offer_safe_point(qemu, streams)
             rested_at = time.monotonic() + REST_SECONDS
-        time.sleep(LOOK_SECONDS)
+        if call.comes_within(LOOK_SECONDS):
+            rested_at = 0.0
     return None
 
 

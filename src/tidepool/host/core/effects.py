@@ -38,6 +38,10 @@ class SetDue(InstanceEffect, frozen=True):
     patience: float = 0.0  # the seconds for which it may first wait for the host's other captures
 
 
+class Halt(InstanceEffect, frozen=True):
+    """Stop the job for good, ready for a capture: `SafePoint`, which no `Continue` answers."""
+
+
 class Continue(InstanceEffect, frozen=True):
     """Answer the safe point, or start the command again after its exit 85."""
 
@@ -130,7 +134,17 @@ class PersistCopy(Struct, frozen=True):
 
 Report: TypeAlias = Holding | Vitals | TransferFailed  # for the controller; dropped while there is none
 InstanceWork: TypeAlias = (
-    MakeCandidate | Start | SetDue | Continue | UploadOutput | Capture | UploadEnd | Resize | Kill | Remove
+    MakeCandidate
+    | Start
+    | SetDue
+    | Halt
+    | Continue
+    | UploadOutput
+    | Capture
+    | UploadEnd
+    | Resize
+    | Kill
+    | Remove
 )
 CopyWork: TypeAlias = SendCopy | ReceiveCopy | SetRate | CancelTransfer | DropCopy | VerifyCopy
 Effect: TypeAlias = Report | InstanceWork | CopyWork | PersistCopy

@@ -185,6 +185,11 @@ class Lending(Struct, frozen=True):
     lending: bool
     reason: str = ""  # why not, unless its owner has reclaimed it
     serving: bool = True  # whether it may still send the copies that it has
+    saves: bool = True  # whether its jobs are saved before they go, and not just killed
+
+
+class MemoryWanted(Struct, frozen=True):
+    """The owner of a reclaimed host needs what its jobs and their captures still take."""
 
 
 class Written(Struct, frozen=True):
@@ -248,6 +253,7 @@ Event: TypeAlias = (
     | CutOff
     | Erred
     | Lending
+    | MemoryWanted
     | DiskMeasured
     | Written
     | Probed

@@ -107,6 +107,7 @@ class Share:
                 instance.run.phase,
                 instance.run.epoch,
                 instance.offered,
+                instance.stays_stopped,
                 trouble,
                 instance.allotment.grown,
             )

@@ -6,8 +6,10 @@
 | `Leaving`  | The agent is stopping.      | its instance ends     | as for a move, or the agent gives up    |
 | `LastSave` | It has passed a size limit. | its capture begins    | that is decided, or has taken too long  |
 | `Deadline` | It has a time limit.        | the limit             | its end has been handed in              |
+| `Reclaim`  | The host's owner is back.   | that moment           | it has been captured                    |
 
-An instance is `Leaving` or has a `LastSave`, never both, and either sets its time limit aside.
+An instance is `Leaving` or has a `LastSave`, never both, and either sets its time limit aside. So does a
+`Reclaim`, which outranks the rest.
 """
 
 from dataclasses import dataclass
@@ -34,6 +36,9 @@ OWN_SAVE_SECONDS = 30.0  # the least that a job which saves itself is given for 
 EARLIER_SAVE_SECONDS = 1.0  # for which a last capture waits for the answer to the one before it
 LEAST_SENDING_SECONDS = 600.0
 NO_HOLDERS_SECONDS = 10.0
+
+RECLAIM_SECONDS = 1200.0  # for which a job or its last capture may stay on a host that its owner is using
+HALT_SECONDS = 60.0  # for a guest that offers no safe point, or a snapshot that hangs
 
 LAST_SAVE_SECONDS = (1.0, 30.0)  # the least and the most ahead of a time limit, if the job answers at once
 LONGEST_CHECK_SECONDS = 600.0  # for which a time limit waits for a check of the job's software and data
@@ -136,6 +141,19 @@ class LastSave:
         if record.reason_code in NO_HOLDERS:
             return self.taken_at + min(self.at_risk, NO_HOLDERS_SECONDS)
         return self.taken_at + max(self.at_risk, LEAST_SENDING_SECONDS)
+
+
+@dataclass
+class Reclaim:
+    """The job never runs here again, so its clocks cannot jump. Its capture outlasts it, to be rescued."""
+
+    outcome: Outcome
+    at: float
+    is_halted: bool = False
+    is_capturing: bool = False  # for the last time
+
+    def ending(self, fate: str) -> Outcome:
+        return Outcome(Cause.LOST, detail=f"{self.outcome.detail}, and {fate}")
 
 
 class Deadline:

@@ -46,6 +46,7 @@ class Workplace:
         self.folder = services.work / ticket
         self.directory = self.folder / "state"
         self.memory_room = 0
+        self.halted_at: float | None = None  # when the host's owner came back
         self._in_memory: StateFolder | None = None
         self.use = Use()
         self.looks = LookFolder()

@@ -66,7 +66,8 @@ class Lender:
     def _announce(self) -> None:
         lending = self.is_lent
         reason = self._not_idle if self._allowed else ""
-        event = events.Lending(lending, reason, serving=lending or self._settings.serve_in_use)
+        serving, saves = lending or self._settings.serve_in_use, self._settings.on_reclaim == "save"
+        event = events.Lending(lending, reason, serving, saves)
         if event != self._told:
             self._told = event
             self._tell(event)

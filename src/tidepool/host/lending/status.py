@@ -26,6 +26,7 @@ class Status(msgspec.Struct, frozen=True):
     sleep_problem: str = ""  # why it cannot keep the machine awake
     kvm_problem: str = ""  # why its guests are emulated, though it was to use KVM
     unsafe: str = ""  # as in `Offer`
+    vacating: int = 0  # of its jobs, after a reclaim
 
 
 def answer(directory: Path, status: Status) -> None:

@@ -16,7 +16,7 @@ from contextlib import asynccontextmanager, contextmanager, suppress
 from enum import IntEnum
 
 from tidepool.checkpoint.transfer import IDLE_SECONDS, MIN_PIECE_BYTES, PIECE_SECONDS
-from tidepool.host.lending.throttle import Lane, Throttle
+from tidepool.host.lending.throttle import HELD_SECONDS, Lane, Throttle
 from tidepool.net.pacer import Pacer
 from tidepool.net.secure_socket import CHUNK_BYTES, SecureSocket
 from tidepool.tasks import uninterrupted
@@ -216,6 +216,8 @@ class Stream:
         return int(min(max(self._pacer.rate * PIECE_SECONDS, MIN_PIECE_BYTES), _PIECE_BYTES))
 
     def _pass(self, lane: Lane, size: int) -> None:
+        while lane.is_held:
+            self._sleep(HELD_SECONDS)
         if seconds := lane.book(size, time.monotonic()):
             self._sleep(seconds)
 

@@ -85,6 +85,8 @@ def _draft(state: CampusState, job: Job, capture: Capture, peer: Host) -> Wanted
     # A large draft would otherwise wait behind every small one, however old its job's work.
     is_overdue = state.clock.reached(job.unprotected_since + 2 * job.pace.draft_interval)
     priority = Priority.FIRST_SAVE if is_overdue and saved and are_dear else Priority.SAVE
+    if (runner := state.runner_of(job)) and job.is_halted_on(runner):
+        priority = Priority.RESTORE  # its last capture waits behind this one
     return Wanted(Role.DRAFT, capture.proposal.checkpoint, peer, medium, priority)
 
 
@@ -99,7 +101,7 @@ def _holders_of_capture(state: CampusState, job: Job, capture: Capture, runner: 
 
 
 def _need_of_save(state: CampusState, job: Job, runner: Host) -> Priority:
-    if job.save.is_rescue:
+    if job.save.is_rescue or job.is_halted_on(runner):
         return Priority.RESTORE
     if job.record.saved is None:
         return Priority.FIRST_SAVE

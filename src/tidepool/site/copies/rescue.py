@@ -9,8 +9,11 @@ from tidepool.site.copies.save import HOLDERS, Capture
 from tidepool.site.copies.saving import find_draft, next_proposal
 from tidepool.site.fleet import Host
 from tidepool.site.job import Job
+from tidepool.site.reconcile.reasons import reclaimed
 from tidepool.site.services.detector import Verdict
 from tidepool.site.state import CampusState
+
+LEAST_HALTED_SECONDS = 60.0  # for a reclaimed job's last capture, however little work that holds
 
 
 def rescue(state: CampusState, keeper: Keeper, job: Job, runner: Host) -> bool:
@@ -35,7 +38,9 @@ def rescue(state: CampusState, keeper: Keeper, job: Job, runner: Host) -> bool:
         return False
     since = save.runner_went(state.clock.now if runner.in_touch else runner.since)
     is_in_grace = state.detector.is_in_grace()
-    is_late = restore_has_begun or state.clock.reached(since + job.work_in(capture))
+    is_halted = job.is_halted_on(runner)
+    patience = max(job.work_in(capture), LEAST_HALTED_SECONDS * is_halted)
+    is_late = restore_has_begun or state.clock.reached(since + patience)
     has_hope = can_be_sent(state, job, capture, runner) or is_in_grace
     if is_late or not (has_hope and keeper.save(job, capture, runner)):
         if not is_late and is_in_grace and _awaits_hosts(state, job, capture):
@@ -46,7 +51,9 @@ def rescue(state: CampusState, keeper: Keeper, job: Job, runner: Host) -> bool:
         keeper.withdraw(job)  # no quicker holder was found
         save.give_up_rescue()
         return False
-    if save.is_of_draft or state.detector.verdict(runner) is not Verdict.UNKNOWN:
+    if is_halted:
+        state.note(job, JobState.RESTORING, *reclaimed(runner))
+    elif save.is_of_draft or state.detector.verdict(runner) is not Verdict.UNKNOWN:
         why = f"Its work since the last save is being rescued from {runner.lab.name}."
         state.note(job, JobState.RESTORING, Reason.RESCUING, why)
     return True

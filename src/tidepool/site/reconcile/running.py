@@ -145,6 +145,9 @@ class Running:
         if is_at_work and instance.is_restoring:
             state.note(job, JobState.RESTORING, *reasons.resuming(runner))
             return
+        if is_at_work and job.is_halted_on(runner):
+            state.note(job, shown, *reasons.reclaimed(runner))
+            return
         link = self._saving.held_up_by(job) or self._results.held_up_by(job)
         why = reasons.why_unsaved(job, runner, None if has_ended else instance, link, state)
         state.note(job, shown, *reasons.with_awaited(why, instance))

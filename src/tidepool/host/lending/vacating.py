@@ -1,0 +1,75 @@
+"""Puts the owner first while a reclaimed host's jobs are being saved. See journal/saving-at-a-reclaim.md."""
+
+import asyncio
+import logging
+import math
+import os
+import threading
+import time
+from collections.abc import Callable
+from pathlib import Path
+
+from tidepool.drivers.sandbox.guards import host_memory
+from tidepool.host.lending.headroom import Headroom
+from tidepool.host.lending.priority import Priority
+from tidepool.host.lending.throttle import Lane
+
+log = logging.getLogger(__name__)
+
+LOOK_SECONDS = (0.005, 0.05)  # least and most
+HALTING_SECONDS = 0.1  # for which the agent keeps its priority, to stop the jobs
+TRAFFIC_SECONDS = 0.5
+BUSY_RATE = 1 << 20  # of the owner's own uploads, in bytes a second
+WIRE_OVERHEAD = 1.1
+
+
+async def put_owner_first(is_vacating: Callable[[], bool], give_back: Callable[[], None], up: Lane) -> None:
+    """Returns once nothing is left. `give_back` is called when the owner needs the memory."""
+    loop, over = asyncio.get_running_loop(), threading.Event()
+    # A thread of its own, since the loop may be waiting for the CPU when memory runs short.
+    watch = asyncio.ensure_future(
+        asyncio.to_thread(_watch, over, lambda: loop.call_soon_threadsafe(give_back), up)
+    )
+    try:
+        while is_vacating() and not watch.done():
+            await asyncio.wait([watch], timeout=LOOK_SECONDS[1])
+    finally:
+        over.set()
+    await watch
+
+
+def _watch(over: threading.Event, give_back: Callable[[], object], up: Lane) -> None:
+    least, most = LOOK_SECONDS
+    priority, lower_at = Priority(), time.monotonic() + HALTING_SECONDS
+    try:
+        headroom, traffic = Headroom(), _Traffic(up)
+        while (spare := headroom.spare()) > 0:
+            if time.monotonic() >= lower_at:
+                priority.lower()
+            up.is_held = traffic.is_owners()
+            if over.wait(min(max(host_memory.seconds_to_fill(spare, os.cpu_count() or 1), least), most)):
+                return
+        log.info("The owner needs the memory, so the jobs go unsaved")
+    except OSError as error:
+        log.warning("Cannot tell whether the owner needs the memory, so the jobs go unsaved: %s", error)
+    finally:
+        up.is_held = False
+        priority.restore()  # freeing memory takes CPU too
+    give_back()
+
+
+class _Traffic:
+    def __init__(self, ours: Lane, devices: Path = Path("/proc/net/dev")) -> None:
+        self._ours, self._devices = ours, devices
+        self._at, self._own, self._is_owners = -math.inf, 0, False
+        self._sent: dict[str, int] = {}
+
+    def is_owners(self) -> bool:
+        """Whether other programs have lately sent much. A bridge or a tunnel counts the same bytes again."""
+        if (seconds := time.monotonic() - self._at) >= TRAFFIC_SECONDS:
+            rows = (line.replace(":", " ").split() for line in self._devices.read_text().splitlines()[2:])
+            sent, own = {row[0]: int(row[9]) for row in rows if row[0] != "lo"}, self._ours.passed
+            most = max((size - self._sent.get(name, size) for name, size in sent.items()), default=0)
+            self._is_owners = most - WIRE_OVERHEAD * (own - self._own) > BUSY_RATE * seconds
+            self._at, self._own, self._sent = time.monotonic(), own, sent
+        return self._is_owners
