@@ -9,6 +9,7 @@ from tidepool.process_tree import read
 RESERVE_BYTES, MOST_RESERVE_SHARE = 1 << 30, 1 / 3
 LEAST_RESERVE_SHARE = 1 / 8  # since programs such as earlyoom act at a tenth
 # By version of cgroups: the limits, the use, and the lines of memory.stat that the kernel can simply drop.
+_Files = tuple[tuple[str, ...], str, tuple[str, ...]]
 _NEW = ("memory.max", "memory.high"), "memory.current", ("active_file", "inactive_file")
 _OLD = ("memory.limit_in_bytes",), "memory.usage_in_bytes", ("total_active_file", "total_inactive_file")
 
@@ -47,8 +48,8 @@ def _reserve(total: int) -> int:
     return int(max(min(RESERVE_BYTES, total * MOST_RESERVE_SHARE), total * LEAST_RESERVE_SHARE))
 
 
-def _cgroups_around() -> list[tuple[Path, tuple[tuple[str, ...], str, tuple[str, ...]]]]:
-    found = []
+def _cgroups_around() -> list[tuple[Path, _Files]]:
+    found: list[tuple[Path, _Files]] = []
     for _, names, path in (line.split(":", 2) for line in cgroups.MEMBERSHIP.read_text().splitlines()):
         if names in ("", "memory"):
             own = cgroups.ROOT / names / path.lstrip("/")
