@@ -79,6 +79,7 @@ class Worker:
                 self._agent.process.after(PAUSE_SECONDS, self._may_go_on.give, None)
             case effects.UploadEnd():
                 self._world.oracle.uploading(self.run, effect.epoch)
+                self._halt()
                 self._begin(self._upload_end, effect)
             case effects.Kill():
                 if self.run.machine.is_lent and not self.is_halted:

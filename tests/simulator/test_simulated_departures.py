@@ -53,13 +53,13 @@ def test_pages_that_pack_spare_the_links_and_cost_cpu(policy):
     assert lost(real, Part.CPU) > 1.5 * lost(noise, Part.CPU)
 
 
-def test_a_reclaimed_host_loses_its_jobs_at_once_and_still_serves_its_copies():
+def test_a_reclaimed_host_saves_its_jobs_and_no_work_is_repeated():
     pool = new_pool(under(Fault(600.0, Action.RECLAIM, "north-1", 1000.0)), 1, Tuning(), Costs())
     pool.run(700.0)
     taken = [each for each in pool.desktops.values() if each.lab == "north-1"]
     assert all(each.connected and not each.runs for each in taken)
     assert {each.cause for each in pool.accounts.restores} == {"north-1"}
-    assert lost(pool.accounts, Part.DETECTION) == 0 < lost(pool.accounts, Part.REDONE)
+    assert lost(pool.accounts, Part.DETECTION) == lost(pool.accounts, Part.REDONE) == 0
 
 
 def test_an_orderly_shutdown_gets_a_last_save_and_a_power_cut_does_not():

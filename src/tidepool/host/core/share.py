@@ -108,6 +108,7 @@ class Share:
                 instance.run.epoch,
                 instance.offered,
                 instance.stays_stopped,
+                instance.is_vacating,
                 trouble,
                 instance.allotment.grown,
             )

@@ -1,0 +1,179 @@
+"""A reclaim stops a host's jobs at once, and they are saved for as long as its owner can spare that."""
+
+import asyncio
+import os
+import subprocess
+import sys
+import time
+
+import pytest
+
+from tests.host.test_host_core import FIRST, SECOND, SUCCESS, Script, saved
+from tidepool.drivers.sandbox import cgroups
+from tidepool.host.core import events
+from tidepool.host.core.stops import HALT_SECONDS, RECLAIM_SECONDS
+from tidepool.host.lending import vacating
+from tidepool.host.lending.headroom import Headroom
+from tidepool.host.lending.throttle import Lane
+from tidepool.model.host_messages import SMALL_DRAFTS_BYTES, Phase
+from tidepool.model.job import Cause
+from tidepool.model.spec import GIB, JobSpec
+
+RECLAIM = events.Lending(False)
+EXITS = JobSpec(("true",), checkpoint="exit")
+
+
+def halted():
+    host = Script().run()
+    host.wait(100)
+    assert host.tell(RECLAIM) == "Halt"
+    return host
+
+
+def captured():
+    host = halted()
+    assert host.step(events.SafePoint) == "Capture"
+    assert host.work[0].stays_stopped
+    assert host.captured(FIRST) == "Kill"
+    return host
+
+
+def test_the_job_is_stopped_and_its_capture_outlasts_it_until_the_epoch_closes():
+    host = captured()
+    assert (host.instance.phase, host.instance.ending.outcome.cause) == (Phase.ENDED, Cause.LOST)
+    assert host.instance.proposal.must_be_saved
+    assert host.core.draft_bytes == SMALL_DRAFTS_BYTES < host.core.saving_bytes
+    assert "Remove" in host.news(saved=saved(FIRST), runner=None, epoch=0)
+    assert (host.core.vacating, host.core.saving_bytes) == (0, SMALL_DRAFTS_BYTES)
+
+
+def test_the_last_capture_waits_for_the_one_in_flight_and_the_wait_is_no_running_time():
+    host = Script().run()
+    assert host.step(events.SafePoint) == "Capture"
+    host.wait(10)
+    assert host.tell(RECLAIM) == "Halt"
+    assert host.step(events.SafePoint) + host.captured(FIRST) + host.wait(2 * HALT_SECONDS) == ""
+    assert host.instance.stays_stopped
+    assert host.news(saved=saved(FIRST)) == "Capture"
+    assert host.work[0].ran_seconds == 10
+    assert host.captured(SECOND) == "Kill"
+
+
+def test_a_job_that_was_stopped_never_runs_on_there():
+    host = halted()
+    assert host.tell(events.Lending(True)) == ""
+    assert host.step(events.SafePoint) == "Capture"
+    assert host.step(events.CaptureFailed, "It has no room.") == "Remove"
+    assert host.instance.ending.outcome.detail.endswith("could not be captured. It has no room")
+
+
+@pytest.mark.parametrize("stage", [halted, captured])
+def test_all_goes_when_the_owner_needs_the_memory(stage):
+    host = stage()
+    assert host.tell(events.MemoryWanted()) == "Remove"
+    assert "its memory was needed" in host.instance.ending.outcome.detail
+    assert not host.core.vacating
+
+
+@pytest.mark.parametrize(("stage", "seconds"), [(halted, HALT_SECONDS), (captured, RECLAIM_SECONDS)])
+def test_all_goes_at_a_deadline(stage, seconds):
+    host = stage()
+    assert host.wait(seconds - 1) == ""
+    assert host.wait(1) == "Remove"
+
+
+@pytest.mark.parametrize("wish", [events.Lending(False, saves=False), events.Lending(False, serving=False)])
+def test_an_owner_may_have_jobs_killed(wish):
+    assert Script().run().tell(wish) == "Remove"
+
+
+def test_a_job_that_saves_itself_is_killed_but_what_it_has_handed_in_is_still_sent():
+    assert Script(spec=EXITS).run().tell(RECLAIM) == "Remove"
+    host = Script(spec=EXITS).run()
+    host.step(events.SafePoint)
+    host.captured(FIRST)
+    assert host.tell(RECLAIM) == "Kill"
+    assert host.instance.proposal.checkpoint == FIRST
+
+
+def test_a_trial_has_nothing_to_save():
+    assert Script().run("trial").tell(RECLAIM) == "Remove"
+
+
+def test_a_job_that_ends_as_it_is_stopped_hands_in_its_end():
+    host = halted()
+    assert host.step(events.Stopped, SUCCESS) == "UploadEnd"
+    assert host.tell(events.MemoryWanted()) == ""
+
+
+@pytest.fixture
+def machine(tmp_path, monkeypatch):
+    """It has 16 GiB. `machine(available, swapped)` sets its counts."""
+    monkeypatch.setattr(cgroups, "ROOT", tmp_path)
+    monkeypatch.setattr(cgroups, "MEMBERSHIP", tmp_path / "cgroup")
+    cgroups.MEMBERSHIP.write_text("0::/unit/agent\n")
+
+    def show(available, swapped=7):
+        (tmp_path / "meminfo").write_text(f"MemTotal: {16 << 20} kB\nMemAvailable: {available >> 10} kB\n")
+        (tmp_path / "vmstat").write_text(f"pswpout {swapped}\n")
+
+    return show
+
+
+def test_memory_is_short_well_before_it_is_gone_and_at_the_first_swapping(machine, tmp_path):
+    machine(5 * GIB)
+    headroom = Headroom(tmp_path)
+    assert headroom.spare() == 3 * GIB
+    machine(2 * GIB)
+    assert headroom.spare() == 0
+    machine(5 * GIB, swapped=8)
+    assert headroom.spare() == 0
+
+
+def test_a_limit_on_a_cgroup_around_the_agent_counts(machine, tmp_path):
+    machine(15 * GIB)
+    (tmp_path / "unit").mkdir()
+    files = {"max": "max", "high": 6 * GIB, "current": 5 * GIB, "stat": f"anon 1\ninactive_file {2 * GIB}"}
+    for name, text in files.items():
+        (tmp_path / f"unit/memory.{name}").write_text(f"{text}\n")
+    assert Headroom(tmp_path).spare() == 2 * GIB
+
+
+def test_only_the_owners_own_traffic_holds_saving_up(tmp_path, monkeypatch):
+    monkeypatch.setattr(vacating, "TRAFFIC_SECONDS", 0)
+    lane, devices = Lane(None), tmp_path / "dev"
+    traffic = vacating._Traffic(lane, devices)
+
+    def look(**sent):
+        devices.write_text("\n\n" + "".join(f"{name}:{' 0' * 8} {size}\n" for name, size in sent.items()))
+        return traffic.is_owners()
+
+    assert not look(lo=0, eth0=GIB, br0=GIB)
+    lane.book(GIB, time.monotonic())
+    assert not look(lo=9 * GIB, eth0=2 * GIB, br0=2 * GIB)
+    assert look(lo=9 * GIB, eth0=3 * GIB, br0=2 * GIB)
+
+
+async def test_a_lane_that_is_held_passes_nothing():
+    lane = Lane(None)
+    lane.is_held = True
+    piece = asyncio.ensure_future(lane.admit(1))
+    assert not (await asyncio.wait([piece], timeout=0.15))[0]
+    lane.is_held = False
+    await piece
+
+
+def test_the_agents_threads_give_way_and_get_their_priority_back():
+    script = """
+import os, subprocess, threading
+from tidepool.host.lending.priority import Priority
+(thread := threading.Thread(target=threading.Event().wait, daemon=True)).start()
+priority = Priority()
+for step in (int, priority.lower, priority.restore):
+    step()
+    disk = subprocess.check_output(["ionice", "-p", str(thread.native_id)], text=True)
+    print(os.getpriority(os.PRIO_PROCESS, thread.native_id), disk.split()[0], os.nice(0))
+"""
+    before, low, after = subprocess.check_output([sys.executable, "-c", script], text=True).splitlines()
+    own = os.nice(0)
+    assert (low, after) == (f"{19 if os.geteuid() == 0 else own} idle {own}", before)
