@@ -47,7 +47,7 @@ SCRIBBLER = """
 def reclaim() -> None:
     """The owner's programs are busy loops, one for each of the two cores that the agent may use."""
     cores = set(sorted(os.sched_getaffinity(0))[:2])
-    with local_pool(regular_fleet(1, 1, 1)) as pool, connect(pool) as client:
+    with _limited_pool(labs=1, on_reclaim="kill") as (pool, client):
         (host,) = pool.with_role(Role.HOST)
         for thread in os.listdir(f"/proc/{pid_of(pool, host)}/task"):
             os.sched_setaffinity(int(thread), cores)

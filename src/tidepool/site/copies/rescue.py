@@ -9,7 +9,6 @@ from tidepool.site.copies.save import HOLDERS, Capture
 from tidepool.site.copies.saving import find_draft, next_proposal
 from tidepool.site.fleet import Host
 from tidepool.site.job import Job
-from tidepool.site.reconcile.reasons import reclaimed
 from tidepool.site.services.detector import Verdict
 from tidepool.site.state import CampusState
 
@@ -52,11 +51,16 @@ def rescue(state: CampusState, keeper: Keeper, job: Job, runner: Host) -> bool:
         save.give_up_rescue()
         return False
     if is_halted:
-        state.note(job, JobState.RESTORING, *reclaimed(runner))
+        note_halted(state, job, runner)
     elif save.is_of_draft or state.detector.verdict(runner) is not Verdict.UNKNOWN:
         why = f"Its work since the last save is being rescued from {runner.lab.name}."
         state.note(job, JobState.RESTORING, Reason.RESCUING, why)
     return True
+
+
+def note_halted(state: CampusState, job: Job, runner: Host) -> None:
+    why = f"It has been stopped on {runner.name}, since {runner.reason}, and moves once it is saved."
+    state.note(job, JobState.RESTORING, Reason.SAVING_AFTER_RECLAIM, why)
 
 
 def _left_behind(job: Job, instance: InstanceReport) -> Proposal | None:

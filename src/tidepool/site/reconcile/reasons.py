@@ -29,11 +29,6 @@ _COMMAND_ENDED = "Its command has ended, and it is waiting for"
 _AT_RISK = "Its latest work is not saved and is at risk"
 
 
-def reclaimed(runner: Host) -> Why:
-    why = f"It has been stopped on {runner.name}, since {runner.reason}, and moves once it is saved."
-    return Reason.SAVING_AFTER_RECLAIM, why
-
-
 def why_unsaved(
     job: Job, runner: Host, at_work: InstanceReport | None, awaited: Link | None, state: CampusState
 ) -> Why:

@@ -7,7 +7,7 @@ from tidepool.model.platforms import ANYWHERE, Platform
 from tidepool.model.reasons import Reason
 from tidepool.model.site_messages import End, Grow, Note, SaveAnswer
 from tidepool.site.copies.keeper import Keeper
-from tidepool.site.copies.rescue import rescue
+from tidepool.site.copies.rescue import note_halted, rescue
 from tidepool.site.copies.save import Asked
 from tidepool.site.copies.saving import Saving
 from tidepool.site.fleet import Host
@@ -146,7 +146,7 @@ class Running:
             state.note(job, JobState.RESTORING, *reasons.resuming(runner))
             return
         if is_at_work and job.is_halted_on(runner):
-            state.note(job, shown, *reasons.reclaimed(runner))
+            note_halted(state, job, runner)
             return
         link = self._saving.held_up_by(job) or self._results.held_up_by(job)
         why = reasons.why_unsaved(job, runner, None if has_ended else instance, link, state)
