@@ -149,7 +149,7 @@ class _Submitter:
         for path in self._outside:
             is_used = path in self._settings or path in f"{job.shellcmd} {list(job.params)}"
             is_made = re.search(rf"""(?<!>)>\s*["']?{re.escape(path)}""", job.shellcmd or "")
-            if is_used and not is_made and not os.path.exists(path):
+            if is_used and not is_made and not self._is_wired(path) and not os.path.exists(path):
                 absent[path] = (
                     f"The rule {job.rule.name} names {path}, which its job does not have. "
                     "Keep it in a folder of its own, outside the system's."

@@ -13,12 +13,15 @@ from pathlib import Path
 
 from snakemake_executor_plugin_tidepool.in_job import OWN, survey
 from snakemake_executor_plugin_tidepool.paths import follow, is_in, outermost
+from snakemake_executor_plugin_tidepool.scratch import in_scratch
+from snakemake_executor_plugin_tidepool.system import added_to_the_system
 from tidepool.client import Code, TidepoolError
 from tidepool.files.sources import require_shared
 from tidepool.model import workdirs
-from tidepool.model.job_paths import DATA, DECOY, SCRATCH
+from tidepool.model.job_paths import DATA, DECOY
+from tidepool.model.software_links import is_plain
 from tidepool.model.spec import NO_CONTAINER, JobSpec
-from tidepool.model.unsent import MOST_DECOYS, MOST_LINKS, MOST_WIRES, WIRES, Outside, Unsent
+from tidepool.model.unsent import MOST_ADDED, MOST_DECOYS, MOST_LINKS, MOST_WIRES, WIRES, Outside, Unsent
 
 MOST_OTHER_NAMES = 100_000  # in folders that nothing was seen to use
 MANY = 100  # folders in one, which then share a tripwire
@@ -37,6 +40,9 @@ class Layout:
         self._passed: set[Path] = set()
         self._used: set[Path] = set()  # folders that are listed
         self._tops: set[Path] = set()  # and those that are listed with all below them
+        self._opened: set[Path] = set()  # even if hidden
+        self._named: set[Path] = set()
+        self._software = {Path(link.path) for link in spec.software_links}
         self._sent: set[Path] = set()
         self._made: set[Path] = set()
         self._entries: dict[Path, list[os.DirEntry[str]]] = {}
@@ -62,9 +68,27 @@ class Layout:
                 "Keep it in a folder of its own.",
             )
 
+    def require_listing(self, path: Path) -> None:
+        """Or nothing could stand for its index, say."""
+        if os.path.exists(path) and not os.access(folder := _folder_of(path.resolve()), os.R_OK):
+            raise TidepoolError(
+                Code.INVALID,
+                f"You cannot list {folder}, so a job could miss a file beside {path} and go on without it. "
+                "Copy what the rule needs to a folder that you can list.",
+            )
+
+    def name(self, paths: set[Path]) -> None:
+        """Those in scratch that the rule may make."""
+        self._named |= paths
+
     def show(self, path: Path, is_whole: bool = False) -> None:
         """Its name, with those beside it or in it."""
-        self._used.add(real := _folder_of(follow(path, self._passed)))
+        real = _folder_of(found := follow(path, self._passed))
+        if _can_only_be_entered(real):
+            if os.access(real.parent, os.R_OK):
+                return  # it is left to a tripwire
+            self._passed.add(found)  # which no listing would find
+        self._used.add(real)
         if is_whole:
             self._tops.add(real)
 
@@ -92,7 +116,7 @@ class Layout:
         return found
 
     def finish(
-        self, hidden: set[Path], editable: set[Path]
+        self, hidden: set[Path], software: set[Path], editable: set[Path]
     ) -> tuple[set[Path], list[Unsent], Outside, tuple[str, ...]]:
         """What to send, which holds no link, then all other names, and the job's `folders`.
 
@@ -103,17 +127,19 @@ class Layout:
                 self._tops.add(folder)
             elif not is_in(folder, self._tops):
                 self._passed.add(folder)  # so that its neighbours have their own wires
-                hidden = hidden | {folder}
+                software = software | {folder}
         self._used |= {each.parent for each in self._passed if len(each.parts) > 3}
         self._used = {each for each in self._used if self.top_of(each) and not is_in(each, {Path(OWN)})}
         sent = self._without_links(outermost(self._sent))
         own = sent | (self._made - self._sent - self._passed)
-        hidden = {each.resolve() for each in hidden}
-        listed, partly = self._list(own, hidden)
-        while more := set(sorted(partly, key=lambda each: len(each.parts))[MOST_DECOYS // 2 :]) - self._tops:
+        hidden, software = ({each.resolve() for each in paths} for paths in (hidden, software))
+        listed, partly = self._list(own, hidden, software)
+        while more := set(sorted(partly, key=lambda e: len(e.parts))[MOST_DECOYS // 2 :]) - self._opened:
             self._tops |= more  # which then need no decoy
-            listed, partly = self._list(own, hidden)
-        mounts, outside = self._around(outermost(set(filter(None, map(self.top_of, listed)))), hidden)
+            self._opened |= more
+            listed, partly = self._list(own, hidden, software)
+        tops = outermost(set(filter(None, map(self.top_of, listed))))
+        mounts, outside = self._around(tops, hidden, software)
         above = {each for folder in listed for each in (folder, *folder.parents)}
         listed = {each for each in above if not is_in(each, own) and ".snakemake" not in each.parts}
         names = {str(each) for each in listed | self._passed if each.parent in listed and each not in own}
@@ -122,32 +148,39 @@ class Layout:
             names.update(each.path for each in self._in(folder) if each.path not in owned)
         wires, unsent, wired = _Wires(outside), [], set[Path]()
         inside = tuple(f"{each}/" for each in mounts)
-        for name in sorted(names - {"/"}):
+        installed = (each for path in self._software for each in (path, *path.parents))
+        scratch, in_bulk = in_scratch({*mounts, *software, *installed}, self._named)
+        added = wires.to_added([each for each in added_to_the_system() if is_plain(str(each))])
+        for name in sorted(names - {"/"} | (whole := set(scratch))):
             with suppress(OSError):  # a temporary output has gone since
                 mode, size, target = (status := os.lstat(name)).st_mode, 0, b""
-                if stat.S_ISDIR(mode) and (path := Path(name)) in listed:
+                if stat.S_ISDIR(mode) and ((path := Path(name)) in listed or name in whole):
                     mode = mode & ~0o7000 | 0o700 if os.access(name, os.R_OK) else stat.S_IFDIR | 0o300
-                elif not name.startswith(inside):
+                elif not (name.startswith(inside) or name in whole):
                     continue
-                elif stat.S_ISDIR(mode) and is_in(path, hidden):
+                elif stat.S_ISDIR(mode) and is_in(path, software):
                     if not is_in(path, self._tops):
                         continue
                     mode = stat.S_IFDIR | 0o300
                 elif stat.S_ISDIR(mode):
                     mode, target = stat.S_IFLNK, wires.to(path, len(self._in(path.parent)))
                     wired.add(path.parent)
-                elif stat.S_ISLNK(mode) and not self._leads_to_scratch(Path(name)):
+                elif stat.S_ISLNK(mode):
                     target = os.readlink(os.fsencode(name))
                 else:  # a FIFO or a device is watched too
                     mode = (status := os.stat(name)).st_mode & 0o777 | stat.S_IFREG
                     size = status.st_size if stat.S_ISREG(status.st_mode) else 1
                 unsent.append(Unsent(os.fsencode(name)[1:], mode, size, int(status.st_mtime), target))
+        for name in in_bulk:
+            target = wires.to(path := Path(name), len(in_bulk))
+            unsent.append(Unsent(os.fsencode(name)[1:], stat.S_IFLNK, 0, 0, target))
+            wired.add(path.parent)
         unsent += (Unsent(bytes(each / DECOY)[1:], stat.S_IFDIR | 0o755, 0, 0) for each in sorted(wired))
         decoys = sorted(map(bytes, wired | {each.parent for each in outside} - {_ROOT}))
         return (
             sent,
             unsent,
-            Outside(list(wires.folders), wires.links, decoys),
+            Outside(list(wires.folders), wires.links, decoys, added),
             tuple(sorted(map(str, mounts))),
         )
 
@@ -157,11 +190,6 @@ class Layout:
             with suppress(OSError), os.scandir(folder) as found:
                 self._entries[folder] = [each for each in found if each.name not in _NEVER_LISTED]
         return self._entries[folder]
-
-    def _leads_to_scratch(self, link: Path) -> bool:
-        """To a file directly in /tmp, say, where the job has its own files and no tripwire."""
-        target = Path(os.path.realpath(link))
-        return str(target.parent) in SCRATCH and target.is_file()
 
     def _without_links(self, paths: set[Path]) -> set[Path]:
         """A bundle would have a copy for each, so a folder that holds a link is sent name by name."""
@@ -175,12 +203,12 @@ class Layout:
                 whole.add(path)
         return whole
 
-    def _list(self, own: set[Path], hidden: set[Path]) -> tuple[set[Path], set[Path]]:
+    def _list(self, own: set[Path], hidden: set[Path], software: set[Path]) -> tuple[set[Path], set[Path]]:
         """The used folders and all below the tops, through links. Then those whose folders are not listed."""
         used = {each for folder in self._used for each in (folder, *folder.parents)}
         listed, others, count = set(self._used), Counter[Path](), 0
         waiting = [(each, each) for each in sorted(self._tops) if self.top_of(each)]
-        seen = set(self._tops)
+        seen, holed = set(self._tops), set[Path]()
         for folder, branch in waiting:  # each with the first folder above it that is not used
             if is_in(folder, own) or ".snakemake" in folder.parts:
                 continue
@@ -191,7 +219,11 @@ class Layout:
                     raise _too_many(others.most_common(1)[0][0])
             for entry in (each for each in self._in(folder) if each.is_symlink() or each.is_dir()):
                 path = follow(Path(entry), passed := set[Path]())
-                if (is_in(path, hidden) and path not in used) or not self.can_have(path):
+                if (is_in(path, software) and path not in used) or not self.can_have(path):
+                    continue
+                is_hidden = is_in(path, hidden) and not is_in(folder, self._opened)
+                if path not in used and (is_hidden or _can_only_be_entered(path)):
+                    holed.add(path.parent)  # it gets a wire there, or lies behind one
                     continue
                 listed.update(e.parent for e in passed if len(e.parts) > 3 and self.top_of(e.parent))
                 if not os.path.isdir(path):
@@ -199,9 +231,12 @@ class Layout:
                 elif path not in seen and not folder.is_relative_to(path):
                     seen.add(path)
                     waiting.append((path, path if folder in used else branch))
-        return listed, {each for folder in listed - seen for each in (folder, *folder.parents)} - seen
+        partly = {each for folder in listed - seen for each in (folder, *folder.parents)} - seen
+        return listed, partly | (holed & listed)
 
-    def _around(self, mounts: set[Path], hidden: set[Path]) -> tuple[set[Path], dict[Path, int]]:
+    def _around(
+        self, mounts: set[Path], hidden: set[Path], software: set[Path]
+    ) -> tuple[set[Path], dict[Path, int]]:
         """The mounts, some now higher, and the names in none, each with how many its folder has."""
         in_var = (Path(each) for each in self._in(Path("/var")) if each.name not in _SYSTEMS_IN_VAR)
         loose = (
@@ -210,21 +245,21 @@ class Layout:
         )
         names = {each: 0 for each in loose if not any(mount.is_relative_to(each) for mount in mounts)}
         for top in (Path(each) for each in self._in(_ROOT) if each.name not in _SYSTEMS):
-            if top.name[0] == "." or top in mounts or top in hidden:
+            if top.name[0] == "." or top in mounts or top in software:
                 continue
             is_shared = str(top) == DATA and self._objection(
                 top
             )  # with the job's own, so it cannot be a link
             is_folder = (is_shared or not top.is_symlink()) and os.access(f"{top}/", os.R_OK)
             within = {each for each in mounts if each.is_relative_to(top)}
-            is_large = is_folder and max(len(self._in(top)), 10 * len(within)) > MANY
+            is_large = is_folder and (top in hidden or max(len(self._in(top)), 10 * len(within)) > MANY)
             if within and is_large and not self._objection(top):
                 mounts = mounts - within | {top}
             elif is_folder and (within or not is_large or self._objection(top)):
                 names |= dict.fromkeys(map(Path, self._in(top)), len(self._in(top)))
             elif not within:
                 names[top] = 0
-        names = {k: n for k, n in names.items() if not (is_in(k, mounts | hidden) or self._objection(k))}
+        names = {k: n for k, n in names.items() if not (is_in(k, mounts | software) or self._objection(k))}
         if len(names) > MOST_LINKS:
             raise _too_many(max(names, key=names.__getitem__).parent)
         return mounts, names
@@ -242,14 +277,31 @@ class _Wires:
 
     def to(self, folder: Path, count: int) -> bytes:
         """The target of the link that stands for it. `count` is of the names beside it."""
+        return f"{WIRES}/{self._number(folder, count)}".encode()
+
+    def to_added(self, paths: list[Path]) -> list[tuple[str, int]]:
+        counts = Counter(each.parent for each in paths)
+        if len(paths) > MOST_ADDED:
+            raise TidepoolError(
+                Code.TOO_LARGE,
+                f"Over {MOST_ADDED} names in the system's folders belong to no package, so a job could miss "
+                f"one and go on without it. The most are in {counts.most_common(1)[0][0]}.",
+            )
+        return [(str(each), self._number(each, counts[each.parent])) for each in paths]
+
+    def _number(self, folder: Path, count: int) -> int:
         name = bytes(folder if count <= MANY else folder.parent / "*")
         if name not in self.folders and len(self.folders) >= MOST_WIRES - 1:
             name = b"a folder outside the project"
-        return f"{WIRES}/{self.folders.setdefault(name, len(self.folders))}".encode()
+        return self.folders.setdefault(name, len(self.folders))
 
 
 def _folder_of(path: Path) -> Path:
     return path if os.path.isdir(path) else path.parent
+
+
+def _can_only_be_entered(path: Path) -> bool:
+    return os.path.isdir(path) and not os.access(path, os.R_OK) and os.access(path, os.X_OK)
 
 
 def _is_shared(link: Path, target: Path) -> bool:

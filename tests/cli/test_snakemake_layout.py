@@ -4,6 +4,8 @@ import os
 import stat
 from pathlib import Path
 
+import pytest
+
 from snakemake_executor_plugin_tidepool.environment import editable_folders
 from snakemake_executor_plugin_tidepool.layout import Layout
 from tests.files.test_bundles import write
@@ -11,11 +13,11 @@ from tidepool.model.spec import JobSpec
 from tidepool.model.unsent import MOST_DECOYS, MOST_WIRES
 
 
-def laid_out(project, sent=(), editable=()):
+def laid_out(project, sent=(), editable=(), hidden=()):
     (layout := Layout(JobSpec(("true",)))).show(project, is_whole=True)
     for path in sent:
         layout.send(path)
-    _, names, outside, _ = layout.finish(set(), set(editable))
+    _, names, outside, _ = layout.finish(set(hidden), set(), set(editable))
     return {Path("/", os.fsdecode(each.path)): stat.S_IFMT(each.mode) for each in names}, outside
 
 
@@ -29,12 +31,15 @@ def test_an_editable_package_has_no_tripwire(tmp_path):
     assert found == [stat.S_IFREG, None, stat.S_IFLNK]
 
 
-def test_inputs_from_many_folders_leave_none_unwatched(tmp_path):
+@pytest.mark.parametrize("hidden", [[], ["runs"]])
+def test_inputs_from_many_folders_leave_none_unwatched(tmp_path, hidden):
     runs = [tmp_path / f"runs/{number}" for number in range(2 * MOST_WIRES)]
     write(
         tmp_path, {"p/Snakefile": b""} | {f"runs/{run.name}/{n}": b"1" for run in runs for n in ("a", "qc/b")}
     )
-    kinds, outside = laid_out(tmp_path / "p", sent=[run / "a" for run in runs])
+    kinds, outside = laid_out(
+        tmp_path / "p", sent=[run / "a" for run in runs], hidden=map(tmp_path.joinpath, hidden)
+    )
     assert len(outside.wires) <= MOST_WIRES and len(outside.decoys) <= MOST_DECOYS
     for run in runs:
         is_wired = kinds[run / "qc"] == stat.S_IFLNK and bytes(run) in outside.decoys

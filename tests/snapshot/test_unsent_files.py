@@ -21,6 +21,7 @@ FILES = [Unsent(b"d", stat.S_IFDIR | 0o755, 0, 0)] + [
     for name, size in [(b"d/empty", 0), (b"d/own.ini", 9), (b"d/large", 10**11), (b"d/other", 5000)]
 ]
 DECOY_AT = f"home/ada/{DECOY}".encode()
+ADDED = ("/etc/tool.conf", "/usr/db", "/usr/local/share/db", "/var/lib/db", "/etc/passwd", "/usr/bin")
 MOVE = "touch waiting; while [ -e waiting ]; do sleep 0.01; done"
 MAP = "import mmap, os; f = os.open('d/own.ini', os.O_RDWR); %s; mmap.mmap(f, 0)[0]"
 
@@ -87,11 +88,12 @@ async def test_one_that_holds_a_placeholder_open_is_not_saved(begin):
 
 
 def test_a_watch_that_has_lost_events_says_so(tmp_path):
-    (tmp_path / LIST).write_bytes(msgspec.msgpack.encode(FILES))
+    (work := tmp_path / "work").mkdir()
+    (work / LIST).write_bytes(msgspec.msgpack.encode(FILES))
     placeholders.lay_out(tmp_path)
     watch = placeholders.Watch(tmp_path)
     for turn in range(int(Path("/proc/sys/fs/inotify/max_queued_events").read_text()) + 1):
-        os.chmod(tmp_path / "d" / ("own.ini", "other")[turn % 2], 0o600)
+        os.chmod(work / "d" / ("own.ini", "other")[turn % 2], 0o600)
     with pytest.raises(placeholders.LostEvents):
         watch.check()
     watch.close()
@@ -111,8 +113,15 @@ def wired(start):
     def run(script, links=None, **options):
         names = [Unsent(name, stat.S_IFDIR | 0o755, 0, 0) for name in (b"home", b"home/ada", DECOY_AT)]
         names.append(Unsent(b"home/ada/old", stat.S_IFLNK, 0, 0, f"{WIRES}/0".encode()))
+        names.append(Unsent(b"tmp/mask", stat.S_IFREG | 0o644, 9, 0))
+        names.append(Unsent(f"tmp/{DECOY}".encode(), stat.S_IFDIR | 0o755, 0, 0))
         links = links or {"/mnt/refs": f"{WIRES}/1".encode()}
-        outside = Outside([b"/home/ada/old", b"/mnt/refs"], links, [b"/home/ada", b"/mnt"])
+        outside = Outside(
+            [b"/home/ada/old", b"/mnt/refs", b"added"],
+            links,
+            [b"/home/ada", b"/mnt", b"/tmp"],
+            [(at, 2) for at in ADDED],
+        )
         inputs = {LIST: msgspec.msgpack.encode(names), OUTSIDE: msgspec.msgpack.encode(outside)}
         shell = "sh" if options else "bash"
         options |= {"inputs": inputs, "unsent": True, "mounts": ("/home/ada", "/scratch/x")}
@@ -136,6 +145,11 @@ async def moves(job):
         ("cat /mnt/refs/a", "looked in '/mnt/refs', which was not sent"),
         ("find /home", "searched '/home/ada'"),
         ("grep -r x /mnt", "searched '/mnt'"),
+        ("cat /tmp/mask", "used '/tmp/mask'"),
+        ("find /tmp", "searched '/tmp'"),
+        ("cat /etc/tool.conf", "looked in 'added'"),
+        ("cat /usr/local/share/db/a", "looked in 'added'"),
+        ("find /usr/local", "searched '/usr/local/share'"),
     ],
 )
 async def test_a_look_in_a_folder_that_was_not_sent_fails_a_restored_job(wired, look, why):
@@ -170,6 +184,12 @@ async def test_no_link_is_made_through_another_or_among_the_systems_files(wired)
     assert (await job.finish()).outcome == Outcome(Cause.EXITED, 0)
 
 
+async def test_the_system_keeps_its_own_files_and_a_job_cannot_add_to_them(wired):
+    swap = f"chmod 755 {WIRES}; ln -sf /etc/passwd {WIRES}/2; cat /etc/tool.conf; ln -sf /etc {WIRES}/2"
+    job = await wired(f"id -un; {swap}; ls /etc/tool.conf/; touch /usr/local/share/x && echo made")
+    assert (await job.finish()).stdout == "job\n"
+
+
 async def test_an_image_keeps_its_own_names_among_the_tripwires(wired, tmp_path):
     make_root(root := tmp_path / "image/root")
     root.with_name("variables").touch()
@@ -177,7 +197,7 @@ async def test_an_image_keeps_its_own_names_among_the_tripwires(wired, tmp_path)
     (root / "root").mkdir(0o700)
     links = dict.fromkeys(("/opt/tool", "/root/x", "/mnt/refs"), f"{WIRES}/1".encode())
     image = {"launch": {"container": root.parent}, "container": Bundle("0" * 64, 0)}
-    for look, code in (("ls /opt/tool", 0), ("ls /mnt/refs; true", 1)):
+    for look, code in (("ls /opt/tool", 0), ("ls /mnt/refs; true", 1), ("ls /usr/db/; true", 1)):
         assert (await (await wired(look, links, **image)).finish()).outcome.exit_code == code
 
 

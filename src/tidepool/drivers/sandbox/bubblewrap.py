@@ -26,6 +26,7 @@ from tidepool.model.job_paths import (
     TMP,
     WORK,
 )
+from tidepool.model.software_links import SoftwareLink
 from tidepool.model.spec import JobSpec, Resources
 from tidepool.model.workdirs import KEPT_IN_VAR
 
@@ -75,6 +76,8 @@ class Plan:
     order: tuple[object, ...]  # the arguments of its `main`
     read_only: dict[str, Path] = field(default_factory=dict)
     last_options: list[str] = field(default_factory=list)  # once all else is in place
+    links: list[SoftwareLink] = field(default_factory=list)  # among the system's files
+    beside_links: list[str] = field(default_factory=list)  # empty folders
 
 
 def due_path(launch: Launch) -> Path:
@@ -184,7 +187,7 @@ class Command(ExitStack):
             options += ["--bind" if at in plan.writable else "--ro-bind", str(source), at]
         options += _work_mounts(launch.spec, directory, plan.writable)
         options += [word for device in map(str, launch.devices) for word in ("--dev-bind", device, device)]
-        options += _software_links(launch, shown)
+        options += _software_links(launch, shown, plan)
         for path, content in _small_files(launch, name).items():
             how = "--ro-bind-data" if path.startswith("/proc/") else "--file"
             options += ["--perms", "644", how, self._pass(content), path]
@@ -314,6 +317,11 @@ def _shown(launch: Launch) -> dict[str, Path]:
     return {at: source.absolute() for at, source in sources.items() if source}
 
 
+def system_paths(launch: Launch) -> list[str]:
+    """What a sandbox has in the system's folders, apart from an image's files."""
+    return [*_small_files(launch, ""), *(() if launch.container else _host_paths())]
+
+
 def _host_paths() -> list[str]:
     settings = sorted(f"/etc/{name}" for name in os.listdir("/etc") if _SETTING.match(name))
     return [*SOFTWARE, *settings, *KEPT_IN_VAR]
@@ -329,13 +337,13 @@ def _host_mounts() -> list[str]:
     return words
 
 
-def _software_links(launch: Launch, shown: dict[str, Path]) -> list[str]:
+def _software_links(launch: Launch, shown: dict[str, Path], plan: Plan) -> list[str]:
     """Those in the folders that the job may write are there already."""
     writable = (*launch.spec.mounts, *SCRATCH)
     links = [link for link in launch.spec.software_links if not any(map(link.is_below, writable))]
     read_only = {at: (real, shown[at]) for at, real in _shown(launch).items()}
     hosts = {} if launch.container else {at: (Path(at), Path(at)) for at in SOFTWARE}
-    return link_options(links, read_only | hosts)
+    return link_options(links + plan.links, read_only | hosts, plan.beside_links)
 
 
 def _oom_score(launch: Launch) -> int:

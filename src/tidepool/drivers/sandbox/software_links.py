@@ -36,12 +36,18 @@ def laid_entries(links: Iterable[SoftwareLink], seen_at: str) -> Iterator[Entry]
             yield Entry(str(path).encode(), Kind.SYMLINK, _MODE, 0, link.target.encode())
 
 
-def link_options(links: Sequence[SoftwareLink], read_only: Mapping[str, tuple[Path, Path]]) -> list[str]:
-    """For bubblewrap, after its mounts. `read_only` has each source by the agent's path and by its own."""
+def link_options(
+    links: Sequence[SoftwareLink], read_only: Mapping[str, tuple[Path, Path]], beside: Iterable[str] = ()
+) -> list[str]:
+    """For bubblewrap, after its mounts. `read_only` has each source by the agent's path and by its own.
+
+    `beside` are empty folders to make next to links.
+    """
     words = []
     for at, (real, source) in read_only.items():
         words += _with_room([link for link in links if link.is_below(at)], at, real, source)
-    return words + [word for link in links for word in ("--symlink", link.target, link.path)] + _sealed(words)
+    words += [word for link in links for word in ("--symlink", link.target, link.path)]
+    return words + [word for at in beside for word in ("--dir", at)] + _sealed(words)
 
 
 def _with_room(links: list[SoftwareLink], at: str, real: Path, source: Path) -> list[str]:

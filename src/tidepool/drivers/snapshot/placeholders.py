@@ -5,7 +5,7 @@ import errno
 import os
 import stat
 import struct
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
@@ -15,6 +15,7 @@ import msgspec
 from tidepool.drivers.sandbox.folders import open_under
 from tidepool.files import tree
 from tidepool.files.cursor import Cursor, Place
+from tidepool.model.job_paths import SCRATCH_FOLDERS
 from tidepool.model.unsent import LIST, MARK, MOST_UNSENT, Unsent
 
 MOST_OWN_WATCHES = 5_000  # all jobs share some 60,000 for 8 GB, so further files are watched by their folders
@@ -25,20 +26,22 @@ _USES = _ACCESS | _MODIFY | _ATTRIB | _CLOSE | _OPEN
 # Only a truncation changes a file's size and clears its setuid bit in one event. A write takes two.
 _TRUNCATED = _MODIFY | _ATTRIB
 _FAULTS_OF_THE_LIST = (errno.ENOENT, errno.ENAMETOOLONG, errno.EFBIG, errno.EINVAL)
+_SCRATCH = {f"{at[1:]}/".encode(): f"{name}/".encode() for name, at in SCRATCH_FOLDERS.items()}
 _EVENT = struct.Struct("iIII")
 _libc = ctypes.CDLL(None, use_errno=True)
 
 
 class Used(Exception):
-    """The text is the placeholder's path."""
+    """The text is the placeholder's path in the state."""
 
 
 class LostEvents(Exception):
     """Any placeholder may have been used."""
 
 
-def lay_out(work: Path) -> bool:
+def lay_out(state: Path, folders: Sequence[str] = ()) -> bool:
     """Replaces the list with what it names. False if that was done before. Raises ValueError."""
+    work, mounts = state / "work", tuple(os.fsencode(f"{each}/") for each in folders)
     try:
         with open_under(work, LIST) as file:
             listed = msgspec.msgpack.decode(file.read(_MOST_LIST_BYTES), type=list[Unsent])
@@ -51,7 +54,7 @@ def lay_out(work: Path) -> bool:
             if not {b"", b".", b".."}.isdisjoint(each.path.split(b"/")):
                 raise ValueError(f"{each.path[:200]!r} is not a path in the job's directory")
             try:
-                _make(*cursor.beside(Place(work, each.path)), each)
+                _make(*cursor.beside(Place(state, _in_state(each.path, mounts))), each)
             except (FileExistsError, NotADirectoryError):  # an input is there, or a link to its software
                 continue
             except (OSError, OverflowError) as error:
@@ -60,6 +63,14 @@ def lay_out(work: Path) -> bool:
                 raise ValueError(f"{each.path[:200]!r} cannot be made") from None
     (work / LIST).unlink()
     return True
+
+
+def _in_state(path: bytes, mounts: tuple[bytes, ...]) -> bytes:
+    if mounts and not (b"/%s/" % path).startswith(mounts):
+        for top, name in _SCRATCH.items():
+            if path.startswith(top):
+                return name + path.removeprefix(top)
+    return b"work/" + path
 
 
 def _make(folder: int, name: bytes, unsent: Unsent) -> None:
@@ -93,15 +104,15 @@ class _Placeholder:
 class Watch:
     """Make it while nothing runs in the folder. The kernel does not say who opened a file."""
 
-    def __init__(self, work: Path) -> None:
-        self._work = work
+    def __init__(self, state: Path) -> None:
+        self._state = state
         self._watched: dict[tuple[int, bytes], _Placeholder] = {}  # with a name if the watch is its folder's
         self._opened: dict[tuple[int, bytes], _Placeholder] = {}  # and not yet known to have been emptied
         self._changed: set[tuple[int, bytes]] = set()  # in their attributes
         self.descriptor = _checked(_libc.inotify_init1(os.O_CLOEXEC | os.O_NONBLOCK))
         try:
             with Cursor(force=True) as cursor, Cursor(force=True) as walker:
-                marked = [each for each in tree.walk(walker, work) if is_placeholder(each.status)]
+                marked = [each for each in tree.walk(walker, state) if is_placeholder(each.status)]
                 for place, status in marked:
                     self._add(*cursor.beside(place), place.path, status)
             self.forget()
@@ -140,7 +151,7 @@ class Watch:
         # A folder's watch hears nothing of a hard link elsewhere, but making one changes the file's time.
         by_folder = {each.inode: each for (_, name), each in self._watched.items() if name}
         with Cursor(force=True) as cursor:
-            for _, status in tree.walk(cursor, self._work) if changed or by_folder else ():
+            for _, status in tree.walk(cursor, self._state) if changed or by_folder else ():
                 if (known := by_folder.get(status.st_ino)) and known.changed_at != status.st_ctime_ns:
                     if known.inode not in changed:
                         raise Used(os.fsdecode(known.path))
@@ -174,7 +185,7 @@ class Watch:
         self._opened.pop(key, None)
         if not key[1]:
             _libc.inotify_rm_watch(self.descriptor, key[0])
-        with suppress(OSError), open_under(self._work, os.fsdecode(file.path)) as now:
+        with suppress(OSError), open_under(self._state, os.fsdecode(file.path)) as now:
             size = min(file.size, os.fstat(now.fileno()).st_size)  # first, as it may be growing
             if os.lseek(now.fileno(), 0, os.SEEK_HOLE) < size:
                 raise Used(os.fsdecode(file.path))

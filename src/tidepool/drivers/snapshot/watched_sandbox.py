@@ -12,6 +12,7 @@ from tidepool.drivers.snapshot.sandbox import SnapshotSandbox
 from tidepool.drivers.snapshot.tripwires import Tripped, Tripwires
 from tidepool.model.errors import TidepoolError
 from tidepool.model.job import Cause, Outcome
+from tidepool.model.job_paths import SCRATCH_FOLDERS
 from tidepool.tasks import in_thread
 
 _UNWATCHED = Outcome(Cause.LOST, detail="the host lost track of which files it opened")
@@ -41,14 +42,14 @@ class WatchedSandbox(SnapshotSandbox):
         await super().resume()
 
     def _set_up(self) -> None:
-        work = self._launch.directory / "work"
+        state = self._launch.directory
         super()._set_up()
         if self._verdict or self._rehearses:
             return
         try:
-            if placeholders.lay_out(work):
-                bubblewrap.give_to_jobs(work)
-            self._wires, self._placeholders = Tripwires(self._launch), placeholders.Watch(work)
+            if placeholders.lay_out(state, self._launch.spec.folders):
+                bubblewrap.give_to_jobs(state)
+            self._wires, self._placeholders = Tripwires(self._launch), placeholders.Watch(state)
         except (ValueError, TidepoolError) as error:
             self._verdict = self._verdict or Outcome(
                 Cause.CANNOT_START, 127, f"its unsent files cannot be laid out: {error}"
@@ -57,7 +58,7 @@ class WatchedSandbox(SnapshotSandbox):
     def _plan(self, saved_name: str) -> bubblewrap.Plan:
         plan = super()._plan(saved_name)
         if self._wires:
-            plan.last_options.extend(self._wires.options())
+            self._wires.add_to(plan)
         return plan
 
     def _before_start(self, init: int) -> None:
@@ -109,7 +110,9 @@ class WatchedSandbox(SnapshotSandbox):
             if watch := self._placeholders:
                 watch.check_still() if is_still else watch.check()
         except placeholders.Used as used:
-            path = os.path.join(self._launch.spec.work, str(used)).encode(errors="replace").decode()
+            folder, _, rest = str(used).partition("/")
+            top = SCRATCH_FOLDERS.get(folder, self._launch.spec.work)
+            path = os.path.join(top, rest).encode(errors="replace").decode()
             return Outcome(Cause.EXITED, 1, f"it used {path!r}, which was not sent. Declare it as an input")
         except (placeholders.LostEvents, OSError, TidepoolError):
             return _UNWATCHED
