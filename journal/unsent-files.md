@@ -111,10 +111,37 @@ A second: that an editable package's folder could be listed like any other. Snak
 On a pool of three hosts that did not run as root, two jobs were held, saved and restored. One went on writing through `data -> /dev/shm/…` and gave home's `realpath`. The other then read a path from a sample sheet, and failed by its folder's name.
 An R script, a Python script that looks upwards for settings, `git status`, `bash -l`, Perl, `tar` and `find .` all passed. No conda environment was tried.
 
+## Scratch and the system
+
+A job's `/tmp`, `/etc` and `/usr` were its own, and a hidden folder was empty, so a tool could still go on without a file there.
+
+| Where | Option | Verdict |
+|---|---|---|
+| Scratch | A wire for each name | Cheap, but `>` and `mkdir -p` follow a link, so a rule could not reuse a name that a local run had left. |
+| | A placeholder for each | A busy `/tmp` would slow or refuse every job. |
+| | Placeholders for the 1,000 newest files, the smallest folders and what the rule names, and wires for the rest | Chosen. What the user cannot read is left out. |
+| System | Wire what the host lacks | Not enough. A job has little of its host's `/etc`, and on one machine the host lacks nothing. |
+| | Wire what no package owns | Here that is 81 names in `/etc`, with `nsswitch.conf` and `ld.so.cache`, which nearly every program reads. |
+| | Send small files | Not built. `pip.conf` may hold a token. |
+| | Wire what no package owns or names in its scripts, but for a list of what installers write | Chosen. It leaves 3 of those 81, and takes 0.4 s once for a workflow. |
+| Hidden, or only to be entered | A wire | Chosen. |
+
+What the host or the image has installed at the same path stays, as for any program. So do `/usr/bin`, `/usr/lib`, and the inside of a package's folder. Only dpkg's records were tried, and not those of rpm or pacman.
+A job can replace a wire, and process 1 loads code from system folders. So a link there ends in a name of 256 bytes, which no file can have.
+A search of `/dev/shm` would pass for a cleaner's with a host on the same machine, so that host's folders are wired unread.
+
+One empty rule took 9.4 s, 9.4 s with 12 names added to the system's folders, and 10.4 s with 20,000 files in `/tmp` too, once each, on a busy machine. Rules of Python, R, Perl, `sort`, `git` and `gcc` passed there.
+
+A wrong guess: that only a rule looks for programs. With `conda` in home's `/usr/local/bin`, every job failed, since Snakemake seeks it for its banner.
+
+A folder that cannot be listed, and that holds the rule's files further down, cannot be a wire, since the job must pass through it. Nothing at home knows its other names. Only a watch on each system call could tell, and [those were turned down](#outside-the-project). Refusing would stop everyone whose `/home` has the mode 711.
+Snakemake 9.27 with `cluster-generic` and `--shared-fs-usage none` does the same: a rule that read a neighbour's file below such a folder wrote `own` at home, and succeeded with `default` on a node. Snakemake itself refuses an input that lies directly in such a folder, and the plugin refuses a link to one.
+
 ## Left
 
 - A wire fails a job that only tests for its folder, or that looks there for a name which home lacks too. Past 100 names in a folder, its folders share one wire, and the message has `*`.
-- A job learns the names in the folders above its files, and in each folder of `/`. A plain listing there shows links for folders, and the decoy.
+- A rule fails if it appends to a file that home has in scratch, or writes through a wire there. It cannot remove a folder of scratch in which it names one of home's files, as that is a mount.
+- A job learns the names in scratch, in the folders above its files, and in each folder of `/`. A plain listing there shows links for folders, and the decoy.
 - `tidepool ls` starts at `/`. If a project lies in a scratch folder, it shows nothing else of that folder.
 - An absolute link among the outputs comes home as a relative one to the same file.
 - A snapshot finds a file that the job watches with inotify only in the project's mount or in scratch. For any other it is declined.

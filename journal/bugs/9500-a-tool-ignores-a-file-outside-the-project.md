@@ -6,6 +6,8 @@ State: fixed. Found by independent testing of connectors. 0.5.1 has it.
 
 **Fix.** The folders above the project are listed too, and each folder that is not listed is [a tripwire](../unsent-files.md#outside-the-project). The failure names the file if its folder was listed, and otherwise that folder.
 
-**Limit.** Scratch and system folders are the job's own, and a folder that the user hides or cannot list has no wires.
+**Second fix.** [Scratch, system folders and those that are hidden or cannot be listed](../unsent-files.md#scratch-and-the-system) had neither placeholders nor wires.
 
-**Tests.** `test_nor_without_a_file_outside_the_project`, and those of `tests/snapshot/test_unsent_files.py` that use `wired`.
+**Limit.** A folder that cannot be listed, and that lies above the rule's own files, has no wires.
+
+**Tests.** `test_nor_without_a_file_outside_the_project`, the test after it, and those of `tests/snapshot/test_unsent_files.py` that use `wired`.

@@ -38,6 +38,7 @@ _MACHINES = (
     *(f"/etc/{name}" for name in _MACHINES_IN_ETC),
     *(f"/usr/local/{folder}/{name}" for folder in ("lib", "share") for name in _LIBRARIES),
     *("/usr/local/cuda*", "/usr/local/include"),
+    "/usr/local/bin/conda",  # Snakemake looks for it at every start
 )
 _RPM = ("rpm", "-qa", "--qf", "[%{FILENAMES}\n]%{POSTIN}\n")
 _FOLDERS = "|".join(sorted(SYSTEM_FOLDERS, key=len, reverse=True))
