@@ -311,7 +311,11 @@ class Scenario(Struct, frozen=True):
 
     @property
     def fleet(self) -> Fleet:
-        return Fleet(self.campuses)
+        def marked(campus: CampusEntry) -> CampusEntry:
+            labs = (structs.replace(lab, erased=lab.erased or lab.name in self.erased) for lab in campus.labs)
+            return structs.replace(campus, labs=tuple(labs))
+
+        return Fleet(tuple(map(marked, self.campuses)))
 
     @property
     def labs(self) -> list[LabEntry]:

@@ -27,6 +27,7 @@ from drills.chaos.trial import Result, run_seed
 @click.option("--dear-writes", is_flag=True, help="Writes are dear, and planned stops save first.")
 @click.option("--restricted", is_flag=True, help="Most jobs are bound to some of the campuses.")
 @click.option("--ill-timed", is_flag=True, help="Also hold up orders, and stop jobs in outages and moves.")
+@click.option("--reboots", is_flag=True, help="Also reboot hosts in good order, some in erased labs.")
 def main(
     seeds: str,
     jobs: int,
@@ -42,6 +43,7 @@ def main(
     dear_writes: bool,
     restricted: bool,
     ill_timed: bool,
+    reboots: bool,
 ) -> None:
     """Run the product's cores under seeded faults. Exits 1 if any seed breaks a promise."""
     if not (bounds := re.fullmatch(r"(\d+)(?:-(\d+))?", seeds)) or int(bounds[2] or bounds[1]) < int(
@@ -62,6 +64,7 @@ def main(
         dear_writes=dear_writes,
         restricted=restricted,
         ill_timed=ill_timed,
+        reboots=reboots,
     )
     if trace:
         results = [_report(run(seed, click.echo)) for seed in chosen]

@@ -3,18 +3,24 @@
 from math import inf
 from typing import assert_never
 
+from msgspec.structs import replace
+
 from drills.chaos.disk import Key
 from drills.chaos.exports import Exports
 from drills.chaos.hardware import Hardware
 from drills.chaos.link import Link
 from drills.chaos.peers import Peers
 from drills.chaos.process import sleep
+from drills.chaos.program import Lines
 from drills.chaos.servers import Servers
 from drills.chaos.shell import Shell
 from drills.chaos.verdict import require
 from drills.chaos.worker import Worker
+from tidepool.broker.vault.questions import WriteForJob
 from tidepool.host.core import effects, events
+from tidepool.host.parking import Note
 from tidepool.host.servers.memory import WRITE_EVERY_SECONDS
+from tidepool.model.errors import TidepoolError
 from tidepool.model.host_messages import (
     AskTail,
     Export,
@@ -30,6 +36,7 @@ from tidepool.model.host_messages import (
     TransferFailed,
     Vitals,
 )
+from tidepool.model.ids import JobId
 
 
 class Agent(Shell):
@@ -42,6 +49,14 @@ class Agent(Shell):
         self.peers.report = self.link.send
         self._exports = Exports(self, self.link.send)
         self.process.spawn(self._keep_written)
+        for job, (note, unsent) in list(self.disk.notes.items()):
+            if (job, note.proposal.checkpoint) in self.disk.written:
+                world.note("a parked job was found")
+                self.tell(events.Parked(job, note.parked))
+                if unsent:
+                    self.process.spawn(self._hand_in, job, note, unsent)
+            else:
+                del self.disk.notes[job]
 
     @property
     def executing(self) -> int:
@@ -107,6 +122,8 @@ class Agent(Shell):
                 self.disk.written.pop(key, None)
             case effects.VerifyCopy():
                 self.process.after(0.1, self.read, (effect.job, effect.checkpoint))
+            case effects.Unpark():
+                self.disk.notes.pop(effect.job, None)
             case effects.PersistCopy():
                 self.process.spawn(self._persist, (effect.job, effect.checkpoint))
             case _:
@@ -116,6 +133,20 @@ class Agent(Shell):
         await sleep(self.world.random.choice((0.1, 2.0, order.stock_seconds + 1)))
         self.world.note("software was stocked" if not self.disk.is_full else "stocking failed")
         self.link.send(Stocked(order.job, not self.disk.is_full))
+
+    async def _hand_in(self, job: JobId, note: Note, unsent: Lines) -> None:
+        proposal = note.proposal
+        try:
+            await self.ask_vault(
+                WriteForJob(self.machine.desktop.name, job, proposal.checkpoint.epoch).put_to
+            )
+        except TidepoolError:
+            return self.tell(events.Unparked(job, proposal.checkpoint))
+        self.world.note("a parked job's output was uploaded after the boot")
+        receipts = (*proposal.receipts, self.world.vault.append(job, note.uploaded.stdout, unsent))
+        return self.tell(
+            events.Parked(job, replace(note.parked, proposal=replace(proposal, receipts=receipts)))
+        )
 
     async def _persist(self, key: Key) -> None:
         require(key not in self.bases, "P1", f"{self.machine.node} cannot persist {key}")

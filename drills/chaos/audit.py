@@ -55,7 +55,7 @@ def unsaved(world: World, users: Users, lines_then: dict[str, int]) -> list[str]
             found.append(f"{record.id} runs, and is said to be {record.state}")
         roomy = with_room(world, record.id, run.program.size)
         labs = {each.desktop.lab for each in roomy if each is not run.machine}
-        can_save = can_capture(world, run) and len(labs) > 1
+        can_save = can_capture(world, run) and world.layout.can_keep(labs)
         # A large copy may take that long to cross a thin uplink, but `status` must then say so.
         is_on_its_way = record.reason_code == Reason.SAVE_WAITS_FOR_LINK and record.id in crossing(world)
         is_due = can_save and not (run.program.grows_to and is_on_its_way)
@@ -96,11 +96,8 @@ def unrepaired(world: World, users: Users) -> list[str]:
                 if key in each.disk.written and key in each.disk.synced and not each.is_revoked
             ]
             possible = with_room(world, record.id, record.saved.size)
-            if (
-                len({each.desktop.lab for each in keepers})
-                == 1
-                < len({each.desktop.lab for each in possible})
-            ):
+            has, could = ({each.desktop.lab for each in some} for some in (keepers, possible))
+            if len(has) == 1 and world.layout.can_keep(could):
                 found.append(f"{record.id} has copies only on {[each.node for each in keepers]}")
     return found
 

@@ -7,7 +7,8 @@ from typing import TypeAlias
 
 from msgspec.structs import replace
 
-from drills.chaos.program import State
+from drills.chaos.program import Lines, State
+from tidepool.host.parking import Note
 from tidepool.host.servers.memory import Known
 from tidepool.model.ids import JobId
 from tidepool.model.job import Checkpoint
@@ -21,6 +22,7 @@ class Disk:
     def __init__(self) -> None:
         self.written: dict[Key, State] = {}
         self.synced: dict[Key, State] = {}
+        self.notes: dict[JobId, tuple[Note, Lines]] = {}  # of parked captures, with their unsent output
         self.known = Known()
         self.is_full = False
 
@@ -53,6 +55,7 @@ class Disk:
     def image(self) -> "Disk":
         image = Disk()
         image.written, image.synced, image.known = dict(self.synced), dict(self.synced), self.known
+        image.notes = dict(self.notes)
         return image
 
 

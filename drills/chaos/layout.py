@@ -78,6 +78,15 @@ class Layout:
     imitates_snapshots: bool = False  # otherwise they too are taken at safe points, and need free disk
 
     @property
+    def erased(self) -> set[str]:
+        return {lab.name for plan in self.plans for lab in plan.labs if lab.erased}
+
+    def can_keep(self, labs: set[str]) -> bool:
+        """Whether copies in those labs make a save."""
+        has_others = any(desktop.lab not in self.erased for desktop in self.desktops)
+        return len(labs) > 1 and not (has_others and labs <= self.erased)
+
+    @property
     def campuses(self) -> list[str]:
         return list(dict.fromkeys(desktop.campus for desktop in self.desktops))
 

@@ -1,5 +1,6 @@
 """A lent desktop, and the things that can happen to it."""
 
+from collections.abc import Callable
 from random import Random
 
 from drills.chaos.agent import Agent
@@ -8,10 +9,7 @@ from drills.chaos.hardware import Hardware
 from drills.chaos.layout import Desktop
 from drills.chaos.servers import Servers
 from tidepool.host.core import events
-from tidepool.host.core.stops import LEAVING_SECONDS
 from tidepool.model.job import Cause, Outcome
-
-LEAVING_TRIES = int(10 * LEAVING_SECONDS)
 
 
 class Machine(Hardware):
@@ -25,7 +23,7 @@ class Machine(Hardware):
     def start(self) -> None:
         self._world.network.unpowered.discard(self.node)
         if self.agent and self.agent is self._stopping:  # a restart cuts the stop short
-            self._stop(self.agent, LEAVING_TRIES)
+            self._end(self.agent)
         if self.agent is None and not self._is_scrapped:
             self.agent = Agent(self._world, self)
             self.port = self.agent.peers
@@ -58,10 +56,10 @@ class Machine(Hardware):
         self._world.clock.after(random.uniform(0, 0.2), self._stop, agent)
         return None
 
-    def stop_agent(self) -> None:
+    def stop_agent(self, going: events.Going = events.Going.STOP, then: Callable[[], object] = bool) -> None:
         """As a service is stopped: only the agent gets SIGTERM."""
         if agent := self.agent:
-            self._stop(agent)
+            self._stop(agent, going, then)
 
     def pause(self, *, jobs_too: bool = True, clock_too: bool = False) -> None:
         if self.agent:
@@ -108,18 +106,26 @@ class Machine(Hardware):
         self.replace_disk(Disk())
         self._is_scrapped = self.is_revoked = True
 
-    def _stop(self, agent: Agent, tries: int = 0) -> None:
+    def _stop(
+        self, agent: Agent, going: events.Going = events.Going.STOP, then: Callable[[], object] = bool
+    ) -> None:
         if self.agent is agent:
             self._befall("its host shut down")
-            agent.process.run(agent.tell, events.Leaving())
-            if agent.core.instances and agent.process.is_running and tries < LEAVING_TRIES:
+            agent.process.run(agent.tell, events.Leaving(going))
+            if agent.process.is_running and not agent.core.may_leave(
+                agent.process.now, is_heard=bool(agent.link.visits)
+            ):
                 self._stopping = agent
-                self._world.clock.after(0.1, self._stop, agent, tries + 1)
-                return
-            agent.process.run(agent.tell, events.Shutdown())
-            for visit in agent.link.visits:
-                visit.end.close()
-            self.kill()
+                self._world.clock.after(0.1, self._stop, agent, going, then)
+            else:
+                self._end(agent)
+                then()
+
+    def _end(self, agent: Agent) -> None:
+        agent.process.run(agent.tell, events.Shutdown())
+        for visit in agent.link.visits:
+            visit.end.close()
+        self.kill()
 
     def _befall(self, mishap: str) -> None:
         for worker in self.agent.workers.values() if self.agent else ():

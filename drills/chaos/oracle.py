@@ -208,11 +208,11 @@ class Oracle:
     def uploading(self, run: Run, epoch: int) -> None:
         self._require((run.job, epoch) in self._runners, "rule 6", f"a trial of {run.job} shows its work")
 
-    def capturing(self, run: Run, epoch: int, number: int, is_near_limit: bool) -> None:
-        """One capture may be made ahead of its turn, since a time limit cannot wait. None is proposed so."""
+    def capturing(self, run: Run, epoch: int, number: int, is_last: bool) -> None:
+        """A last capture may be made ahead of its turn, since a stop cannot wait. None is proposed so."""
         self.uploading(run, epoch)
         is_ahead = number > self._answered.get((run.job, epoch), 0) + 1
-        may_be_ahead = is_near_limit and not run.captured_ahead
+        may_be_ahead = is_last and not run.captured_ahead
         self.proposing(run.job, epoch, number - 1 if may_be_ahead else number)
         if is_ahead:
             run.captured_ahead = number
@@ -361,6 +361,7 @@ class Oracle:
             self._world.machines[name].desktop.lab for name in vouched if name != run.machine.desktop.name
         }
         require(len(labs) >= 2, "P1", f"{job} was saved with no two labs besides its runner")
+        require(self._world.layout.can_keep(labs), "P1", f"{job} was saved only in erased labs")
         self._named[key].add(run.machine.desktop.name)
         self._faults[job].clear()
         if new.saved and new.saved.ran_seconds > RAN_WELL_SECONDS:

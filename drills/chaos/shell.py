@@ -10,7 +10,11 @@ from drills.chaos.hardware import Hardware
 from drills.chaos.process import sleep
 from drills.chaos.program import State
 from drills.chaos.servers import Servers
+from tidepool.broker.core import BrokerCore
+from tidepool.broker.vault.questions import Answer
 from tidepool.host.core import HostCore, events
+from tidepool.host.servers.retry import PASSING_CODES, RETRY_SECONDS
+from tidepool.model.errors import TidepoolError
 from tidepool.model.host_messages import JobOrder
 from tidepool.model.job import Checkpoint, Stamp
 
@@ -48,6 +52,13 @@ class Shell(ABC):
     def witness(self, stamp: Stamp | None) -> None:
         if stamp and (self.known.stamp is None or stamp.sequence > self.known.stamp.sequence):
             self.known = replace(self.known, stamp=stamp)
+
+    async def ask_vault(self, question: Callable[[BrokerCore], Answer]) -> Answer:
+        while isinstance(answer := await self.world.ask(self.process, question), TidepoolError):
+            if answer.code not in PASSING_CODES:
+                raise answer
+            await sleep(RETRY_SECONDS)
+        return answer
 
     def read(self, key: Key) -> State | None:
         """Any reader may find a copy rotten, and the core is then told."""

@@ -17,6 +17,7 @@ from drills.chaos.ill_timed import hold_up_surplus_orders, stop_a_job_at_a_bad_t
 from drills.chaos.layout import random_layout
 from drills.chaos.network_faults import network_faults, raise_barriers
 from drills.chaos.planned_stops import plan_stops
+from drills.chaos.reboots import reboot_faults, with_erased_labs
 from drills.chaos.restricted import cancel_homeless, restrict
 from drills.chaos.snapshots import SnapshotFaults, with_unlike_hosts
 from drills.chaos.upkeep import Upkeep
@@ -60,6 +61,7 @@ def run_seed(
     dear_writes: bool = False,
     restricted: bool = False,
     ill_timed: bool = False,
+    reboots: bool = False,
 ) -> Result:
     """Of every ten seeds, two fail only servers, and one brings back an old ledger.
 
@@ -72,6 +74,8 @@ def run_seed(
         only_servers, layout = False, with_late_closings(layout, random)
     if snapshots:
         layout = with_unlike_hosts(layout, random)
+    if reboots:
+        only_servers, layout = False, with_erased_labs(layout, random)
     if dear_writes:
         force_setattr(layout.tuning, "dear_seconds_a_gigabyte", -1.0)
     world = World(with_a_large_lab(layout) if damage and seed % 10 > 6 else layout, seed, trace)
@@ -99,6 +103,7 @@ def run_seed(
                 networks=networks,
                 restricted=restricted,
                 ill_timed=ill_timed,
+                reboots=reboots,
             )
     except Broken as broken:
         promise, how = broken.promise, str(broken)
@@ -117,6 +122,7 @@ def _run(
     networks: bool,
     restricted: bool,
     ill_timed: bool,
+    reboots: bool,
 ) -> None:
     if mix is Crowd:
         users.new_spec = demanding_spec
@@ -130,6 +136,8 @@ def _run(
     if ill_timed:
         hold_up_surplus_orders(world, faults, random)
     users.begin(FAULT_SECONDS)
+    if reboots:
+        faults.plan(reboot_faults(world, faults, random), FAULT_SECONDS)
     faults.plan(kinds, FAULT_SECONDS)
     if old_ledger:
         world.clients.spawn(rollback.bring_back_old_ledger, world, random, FAULT_SECONDS)

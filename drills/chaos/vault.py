@@ -8,13 +8,21 @@ from tidepool.model.job import Head, SegmentReceipt, Stream
 SIGNER = Signer(bytes(SECRET_BYTES))
 
 
+def head_after(before: Head, lines: Lines) -> Head:
+    return (
+        Head(before.length + LINE_BYTES * len(lines), digest_of((before.digest, lines))[:16])
+        if lines
+        else before
+    )
+
+
 class Vault:
     def __init__(self) -> None:
         self.is_full = False
         self._streams: dict[tuple[JobId, Head], Lines] = {}
 
     def append(self, job: JobId, before: Head, lines: Lines) -> SegmentReceipt:
-        after = Head(before.length + LINE_BYTES * len(lines), digest_of((before.digest, lines))[:16])
+        after = head_after(before, lines)
         self._streams[job, after] = self.read(job, before) + lines
         return SIGNER.segment(job, Stream.STDOUT, before, after)
 

@@ -10,17 +10,17 @@ from drills.chaos.process import Reply, Task, sleep
 from drills.chaos.program import LINE_BYTES, Lines, Program, State, digest_of
 from drills.chaos.run import Run
 from drills.chaos.shell import Shell
-from drills.chaos.vault import SIGNER
-from tidepool.broker.core import BrokerCore
-from tidepool.broker.vault.questions import Answer, ListResults, ReadInputs, WriteForJob
+from drills.chaos.vault import SIGNER, head_after
+from tidepool.broker.vault.questions import ListResults, ReadInputs, WriteForJob
 from tidepool.host.core import effects, events
 from tidepool.host.core.stops import LAST_SAVE_SECONDS
 from tidepool.host.instance.ending import QUOTA_RETRY_SECONDS
 from tidepool.host.instance.worker import cause_of
-from tidepool.host.servers.retry import PASSING_CODES, RETRY_SECONDS
+from tidepool.host.parking import Note
+from tidepool.host.servers.retry import RETRY_SECONDS
 from tidepool.model.errors import TidepoolError
 from tidepool.model.ids import JobId
-from tidepool.model.job import Cause, Checkpoint, Ending, Outcome, Output, Proposal, SegmentReceipt
+from tidepool.model.job import Cause, Checkpoint, Ending, Outcome, Output, Proposal, SegmentReceipt, beyond
 from tidepool.model.limits import MAX_PAGE
 from tidepool.model.platforms import ANYWHERE
 from tidepool.model.reasons import LENT_ROOM
@@ -44,6 +44,7 @@ class Worker:
         self._uploaded = order.record.output
         self._receipts: list[SegmentReceipt] = []
         self._is_uploading = self._is_prepared = self._is_due = self._is_up = self.is_halted = False
+        self._stands = False  # for its last capture
         self._due_at = 0.0
         self._answer_seconds = 0.0  # the longest from being due to a capture
         self._answers_at_once = order.spec.snapshots and agent.world.layout.imitates_snapshots
@@ -66,23 +67,27 @@ class Worker:
                 self._halt()
                 self._agent.process.after(PAUSE_SECONDS, self._agent.tell, events.SafePoint(*self._names))
             case effects.Continue():
+                self._stands = False
                 self._may_go_on.give(None)
                 self._answer_soon()
             case effects.Capture():
                 self._world.oracle.capturing(
-                    self.run, effect.epoch, effect.number, self._is_near_limit(effect)
+                    self.run, effect.epoch, effect.number, effect.stays_stopped or self._is_near_limit(effect)
                 )
                 if self._is_due:
                     self._answer_seconds = max(self._answer_seconds, self._agent.process.now - self._due_at)
                 self._is_due = False
                 self._begin(self._save, effect, self.run.lines)
-                self._agent.process.after(PAUSE_SECONDS, self._may_go_on.give, None)
+                if effect.stays_stopped:
+                    self._stands = True
+                else:
+                    self._agent.process.after(PAUSE_SECONDS, self._may_go_on.give, None)
             case effects.UploadEnd():
                 self._world.oracle.uploading(self.run, effect.epoch)
                 self._halt()
                 self._begin(self._upload_end, effect)
             case effects.Kill():
-                if self.run.machine.is_lent and not self.is_halted:
+                if self.run.machine.is_lent and not (self.is_halted or self._stands):
                     self.run.fate = self.run.fate or Outcome(Cause.TIME_LIMIT)
                 self._halt()
 
@@ -164,7 +169,7 @@ class Worker:
             run.began_with = run.lines = state.lines
             run.fate = state.fate
         elif files := self._order.spec.first_files:
-            await self._ask_vault(ReadInputs(agent.machine.desktop.name, run.job, files.digest).put_to)
+            await self._agent.ask_vault(ReadInputs(agent.machine.desktop.name, run.job, files.digest).put_to)
             if self._order.spec.resume_end:  # which the oracle checked when the vault took it
                 run.fate = Outcome(Cause.EXITED, 0)
         self._is_prepared = True
@@ -173,8 +178,8 @@ class Worker:
     async def _read_results(self, parent: JobId) -> None:
         host, job = self._agent.machine.desktop.name, self.run.job
         given = []
-        for each in (await self._ask_vault(ListResults(host, job, parent, 0, MAX_PAGE).put_to)).results:
-            grant = (await self._ask_vault(ReadInputs(host, job, of=each.job).put_to)).grant
+        for each in (await self._agent.ask_vault(ListResults(host, job, parent, 0, MAX_PAGE).put_to)).results:
+            grant = (await self._agent.ask_vault(ReadInputs(host, job, of=each.job).put_to)).grant
             given.append(replace(each, bundle=grant and grant.bundle))
         self._world.oracle.lineage.reading(job, parent, given)
 
@@ -192,6 +197,8 @@ class Worker:
         self._answer_soon()
         while len(run.lines) < program.steps or (program.lingers and self._world.jobs_linger):
             await sleep(program.step_seconds)
+            while self._stands:
+                await sleep(program.step_seconds)
             run.lines += (f"{run.ticket}:{len(run.lines)}",)
             if random.random() < program.fail_chance:
                 return self._exit(Outcome(Cause.EXITED, 1))
@@ -220,7 +227,16 @@ class Worker:
             return self._capture_failed(order.number, f"It does not fit in the disk {LENT_ROOM}")
         if overtaken:
             return self._capture_failed(order.number)
-        output, receipts = await self._upload(order.epoch, lines, order.committed)
+        while order.parks and self._is_uploading:
+            await sleep(0.2)
+        if order.parks:
+            self._is_uploading, unsent = True, lines[self._uploaded.stdout.length // LINE_BYTES :]
+            output, receipts = (
+                Output(head_after(self._uploaded.stdout, unsent)),
+                beyond(order.committed, self._receipts),
+            )
+        else:
+            output, receipts = await self._upload(order.epoch, lines, order.committed)
         platform = (ANYWHERE if self._answers_at_once else None) if order.end else run.platform
         state = State(lines, output, run.fate if order.end else None, run.program.size, platform)
         checkpoint = Checkpoint(order.epoch, order.number, state.root)
@@ -238,8 +254,26 @@ class Worker:
             base=order.draft or order.base,
             platform=platform,
         )
+        if order.parks:
+            return await self._park(order, Note(proposal, self._uploaded, order.follows), state, unsent)
         agent.process.spawn(self._seal, proposal, state)  # which a removal does not interrupt
         return None
+
+    async def _park(self, order: effects.Capture, note: Note, state: State, unsent: Lines) -> None:
+        agent, key = self._agent, (order.job, note.proposal.checkpoint)
+        agent.disk.notes[order.job] = note, unsent
+        copy = await agent.keep(key, state) if agent.has_room_for(order.job, state.size) else None
+        self._world.note("a job was parked" if copy else "a job could not be parked")
+        parked = replace(note.parked, proposal=None)
+        agent.tell(events.Parked(order.job, parked, copy) if copy else events.Unparked(*key))
+        self._is_uploading = False
+        proposal = replace(
+            note.proposal, receipts=(await self._upload(order.epoch, state.lines, order.committed))[1]
+        )
+        if copy and key in agent.disk.written:
+            agent.tell(events.Captured(*self._names, proposal, copy))
+        else:
+            await self._seal(proposal, state)
 
     def _has_room_to_capture(self) -> bool:
         """As on a host with no memory to spare, since that is when its disk matters."""
@@ -290,18 +324,11 @@ class Worker:
         """Leave to write to the vault, as what is left of the quota."""
         while self._world.vault.is_full:
             await sleep(RETRY_SECONDS)
-        answer = await self._ask_vault(
+        answer = await self._agent.ask_vault(
             WriteForJob(self._agent.machine.desktop.name, self.run.job, epoch).put_to
         )
         assert answer.grant is not None
         return answer.grant.room
-
-    async def _ask_vault(self, question: Callable[[BrokerCore], Answer]) -> Answer:
-        while isinstance(answer := await self._world.ask(self._agent.process, question), TidepoolError):
-            if answer.code not in PASSING_CODES:
-                raise answer
-            await sleep(RETRY_SECONDS)
-        return answer
 
 
 def covers(state: State, committed: Output) -> bool:

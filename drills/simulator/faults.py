@@ -1,6 +1,7 @@
 """Imposes a trace's faults on desktops and controllers. No heartbeat is sent: silence is noticed when due."""
 
 from collections.abc import Callable
+from math import inf
 from random import Random
 
 from msgspec.structs import replace
@@ -15,12 +16,15 @@ from drills.simulator.servers import Servers
 from drills.simulator.transfers import Transfers
 from drills.simulator.wires import Wires, address_of
 from drills.trace import Outage, Outages
+from tidepool.host.core.events import Going
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.host_messages import BUSY_BEAT_SECONDS, IDLE_BEAT_SECONDS, SILENCE_SECONDS
 from tidepool.policy.liveness import CHECK_SECONDS
 
 RESET_SECONDS = 0.03  # to notice a broken connection
 SEARCH_SECONDS = (0.4, 4.0)  # for a host to find its campus's new controller
+USUAL_STOP_SECONDS = 20.0  # of an orderly outage. An agent that takes longer puts off its machine's boot.
+LONGEST_REBOOT_SECONDS = 900.0  # a longer outage is a machine that was switched off
 STAYS_ON = frozenset({Action.SLOW, Action.PAUSE, Action.RECLAIM, Action.CUT_OFF})
 
 
@@ -76,6 +80,7 @@ class Faults:
         self._controllers = {node.name: node.campus for node in scenario.nodes() if node.role == "site"}
         self._outages = Outages()
         self._off: set[str] = set()
+        self._boots_at: dict[str, float] = {}  # of a host that was shut down; infinite until it is off
         self._turns = dict.fromkeys(desktops, 0)  # voids the boot of a host that has gone off again
         servers.on_new_controller = self._meet_new_controller
 
@@ -128,10 +133,9 @@ class Faults:
             self._off.add(name)
             self._turns[name] += 1
             if fatal == {Action.SHUT_DOWN} and desktop.core and desktop.paused_at is None:
-                # A controller learns that an agent has ended by dialling it.
-                reset = name not in self._wires.closed
-                desktop.shut_down(cause, lambda: self._stop(desktop, desktop.power_off, cause, reset=reset))
+                self._shut_down(desktop, cause)
             else:
+                self._boots_at.pop(name, None)
                 self._stop(desktop, desktop.power_off, cause, reset=bool(fatal & {Action.KILL, Action.WIPE}))
             if Action.WIPE in fatal:
                 desktop.erase()
@@ -139,6 +143,23 @@ class Faults:
             self._switch_on(desktop, cause)
         elif desktop.core:
             self._follow(desktop, actions, cause)
+
+    def _shut_down(self, desktop: Desktop, cause: str) -> None:
+        name, began = desktop.name, self._clock.now
+        lasts = max(each.until - began for each in self._outages.on(name) if each.action is Action.SHUT_DOWN)
+
+        def go_off() -> None:
+            # A controller learns that an agent has ended by dialling it.
+            self._stop(desktop, desktop.power_off, cause, reset=name not in self._wires.closed)
+            late = self._clock.now - began - USUAL_STOP_SECONDS
+            self._boots_at[name] = at = (
+                max(began + lasts + late, self._clock.now) if is_reboot else self._clock.now
+            )
+            self._clock.at(at, self._apply_to_host, desktop, cause)
+
+        is_reboot = lasts <= LONGEST_REBOOT_SECONDS
+        self._boots_at[name] = inf
+        desktop.shut_down(cause, Going.REBOOT if is_reboot else Going.STOP, go_off)
 
     def _follow(self, desktop: Desktop, actions: set[Action], cause: str) -> None:
         """What can happen to an agent that goes on."""
@@ -161,9 +182,9 @@ class Faults:
     def _switch_on(self, desktop: Desktop, cause: str) -> None:
         if Action.PAUSE in self._outages.actions(desktop.name):
             return
+        if self._clock.now < self._boots_at.get(desktop.name, 0.0):
+            return
         self._off.remove(desktop.name)
-        if desktop.core:  # its last saves have outlasted the outage
-            self._stop(desktop, desktop.power_off, cause, reset=True)
         if desktop.lab in self._erased:
             desktop.erase()
         seconds = self._costs.agent_start + desktop.store.verify_seconds

@@ -1,6 +1,6 @@
 # 6802: a time limit or a stopping agent did not wait for a long check
 
-State: fixed, except in a machine's shutdown, which has an expected failure. The same wait would work there, and could hold the owner up for ten minutes. What is left is [not promised](../../docs/guarantees.md#what-is-not-promised).
+State: fixed. Since 0.6.0 [a shutdown waits too](../reboots.md).
 
 **Found by.** Independent testing of the core, with [6800](6800-captures-reread-all-data.md). A time limit's last save was missed behind a capture of 63 s.
 

@@ -1,6 +1,6 @@
 # 7412: a stopping agent with many jobs misses their last saves
 
-State: fixed, except in a machine's shutdown. Found by following a sighting in independent testing of 0.5.0, when 35 of 43 jobs were saved.
+State: fixed, and [in a machine's shutdown](../reboots.md) too since 0.6.0. Found by following a sighting in independent testing of 0.5.0, when 35 of 43 jobs were saved.
 
 **Cause.** The agent waited 20 s for all of its jobs together. Those that were not saved by then went back to their earlier checkpoints.
 
@@ -26,4 +26,4 @@ The most is ten minutes, and systemd is asked for the time, as for [6802](6802-l
 
 **Cost.** A stop takes as long as its saves.
 
-**Test.** `tests/host/test_many_last_saves.py`, with an expected failure for a shutdown.
+**Test.** `tests/host/test_departure.py`, and `python -m drills.bench.reboot`.

@@ -5,7 +5,7 @@ import signal
 import time
 
 from tests.acceptance.unchanged import agent_of, saved_with_output, submit
-from tidepool.host.core.stops import LEAVING_SECONDS
+from tidepool.host.core.departure import LEAVING_SECONDS
 from tidepool.policy.freshness import RECENT_SECONDS
 
 SLOW_CHECK = """

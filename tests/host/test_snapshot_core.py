@@ -90,7 +90,7 @@ def test_a_snapshot_under_way_as_the_agent_stops_counts_once_the_job_has_outlive
     host = Script(spec=SPEC).run()
     host.wait(30)
     assert host.step(events.SafePoint) == "Capture"
-    assert host.tell(events.Leaving()) == ""
+    assert host.tell(events.Leaving()) == "Hurry"
     host.wait(3)
     host.captured(FIRST)
     assert host.instance.proposal is None
@@ -100,7 +100,7 @@ def test_a_snapshot_under_way_as_the_agent_stops_counts_once_the_job_has_outlive
     if is_killed_too:
         assert (host.instance.proposal, host.instance.ending.outcome.cause) == (None, Cause.LOST)
     else:
-        assert host.instance.proposal.must_be_saved and not host.instance.ending
+        assert host.instance.proposal.checkpoint == FIRST and not host.instance.ending
 
 
 def test_a_job_that_was_saved_ten_seconds_ago_is_saved_again_as_the_agent_stops():
@@ -111,23 +111,27 @@ def test_a_job_that_was_saved_ten_seconds_ago_is_saved_again_as_the_agent_stops(
     host.step(events.Captured, replace(proposal, ran_seconds=30.0), events.Copy(FIRST, 1, 1))
     host.news(saved=saved(FIRST))
     host.wait(10)
-    assert (host.tell(events.Leaving()), host.wait(1)) == ("", "SetDue")
+    assert (host.tell(events.Leaving()), host.wait(1)) == ("Hurry", "SetDue")
 
 
-@pytest.mark.parametrize(("age", "is_captured_again"), [(2, False), (11, True)])
-def test_a_save_in_flight_as_the_agent_stops_is_the_last_only_if_it_is_seconds_old(age, is_captured_again):
+@pytest.mark.parametrize("is_decided", [False, True])
+def test_a_save_in_flight_as_the_agent_stops_is_followed_by_a_last_one(is_decided):
     host = Script(spec=SPEC).run()
     host.wait(30)
     assert host.step(events.SafePoint) == "Capture"
     host.captured(FIRST)
-    host.wait(age - 1)
-    assert (host.tell(events.Leaving()), host.wait(1)) == ("", "")
-    assert ("SetDue" in host.news(saved=saved(FIRST))) == is_captured_again
-    if is_captured_again:
-        assert host.step(events.SafePoint) == "Capture"
-        host.captured(SECOND)
-        host.wait(age)  # a third would be no faster
-        host.news(saved=saved(SECOND))
+    assert (host.tell(events.Leaving()), host.wait(1)) == ("Hurry", "")
+    assert (host.news(saved=saved(FIRST)) if is_decided else host.wait(1)) == "SetDue"
+    assert host.step(events.SafePoint) == "Capture"
+    [capture] = host.work
+    assert (capture.stays_stopped, capture.base, capture.follows) == (
+        True,
+        None,
+        None if is_decided else FIRST,
+    )
+    assert host.captured(SECOND) == "Kill"
+    host.news(saved=saved(FIRST))
+    host.news(saved=saved(SECOND))
     assert host.instance.ending.outcome.cause is Cause.LOST
 
 

@@ -127,6 +127,14 @@ def start(directory: Path, names: tuple[str, ...]) -> None:
 @local.command()
 @_directory
 @_names
+def reboot(directory: Path, names: tuple[str, ...]) -> None:
+    """Stop nodes as a machine's reboot does, and start them again."""
+    LocalPool.open(directory).reboot(*names)
+
+
+@local.command()
+@_directory
+@_names
 def wipe(directory: Path, names: tuple[str, ...]) -> None:
     """Erase stopped nodes' data, but not their credentials."""
     LocalPool.open(directory).wipe(*names)

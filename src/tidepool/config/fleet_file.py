@@ -34,6 +34,7 @@ class LabEntry(Struct, frozen=True):
     closes: TimeOfDay | None = None
     power: Name | None = None
     unsafe_hosts: bool = False
+    erased: bool = False
     # The rest describe the hosts of a local pool. Real hosts say these things for themselves.
     hosts: Annotated[int, Meta(ge=0, le=10_000)] = 2
     labels: tuple[Name, ...] = ()
@@ -60,7 +61,8 @@ class CampusEntry(Struct, frozen=True):
     @property
     def plan(self) -> CampusPlan:
         labs = tuple(
-            LabPlan(lab.name, lab.link, lab.closes, lab.power, lab.unsafe_hosts) for lab in self.labs
+            LabPlan(lab.name, lab.link, lab.closes, lab.power, lab.unsafe_hosts, lab.erased)
+            for lab in self.labs
         )
         return CampusPlan(
             self.name,

@@ -19,13 +19,13 @@ from tidepool.host.core import HostCore, effects, events
 from tidepool.host.inputs.cache import Inputs
 from tidepool.host.inputs.shared_inputs import SharedInputs
 from tidepool.host.inspection.inspector import Inspector
-from tidepool.host.instance.last_saves import wait_for_last_saves
 from tidepool.host.instance.worker import Worker
 from tidepool.host.instance.workplace import Services, Workplace
 from tidepool.host.lending.status import Status
 from tidepool.host.lending.throttle import Throttle
 from tidepool.host.lending.vacating import put_owner_first
 from tidepool.host.mishaps import CoreFailed, Mishaps
+from tidepool.host.parking import Note, Parking
 from tidepool.host.peers.copies import HostPeers
 from tidepool.host.peers.meetings import Meetings
 from tidepool.host.servers.exports import Exports
@@ -55,13 +55,15 @@ from tidepool.model.host_messages import (
 )
 from tidepool.model.ids import Address, JobId, Ticket
 from tidepool.model.job import FINAL_STATES
+from tidepool.node.service import ask_systemd_for_time
 from tidepool.tasks import in_thread
 
 log = logging.getLogger(__name__)
 
 INPUTS_SHARE_OF_DISK = 10  # the cache of inputs that are not in use takes at most a tenth
 ASK_IF_REMOVED_SECONDS = 15.0
-SAVE_STEPS = (events.SafePoint, events.Captured, events.TransferEnded)
+LEAVE_LOOK_SECONDS = 0.05
+CLEAN_UP_SECONDS = 30.0
 
 
 class Agent:
@@ -87,13 +89,14 @@ class Agent:
         self.adapter = StoreAdapter(store, self.spawn, self.tell, core.has_any_of, mishaps)
         self.adapter.before_drop = self._note_saves
         self._mishaps = mishaps
+        self._parking = Parking(work.with_name("parked"), store)
         self._core = core
         self._clock = WakingClock()
         self._memory = memory
         self._group = group
         self._throttle = throttle = Throttle(core.offer.network_rate)
         vault = VaultClient(to_vault, self.link.brokers, throttle=throttle, near=self.link.near_brokers)
-        self._vault_line = vault.line
+        self._vault, self._vault_line = vault, vault.line
         self._shared = SharedInputs(meetings, self.spawn, throttle, self.link.send, mishaps)
         self._inputs = Inputs(
             work / "inputs", vault, self.spawn, on_damage, core.offer.total.disk, self._shared
@@ -109,6 +112,7 @@ class Agent:
             self.tell,
             on_damage,
             mishaps,
+            self._parking,
             self.link.is_alone,
         )
         self._exports = Exports(
@@ -117,12 +121,12 @@ class Agent:
         self._inspector = Inspector(self._runner, self.spawn, self.link.send, mishaps)
         self._workers: dict[Ticket, Worker] = {}
         self._stocking: WeakValueDictionary[JobId, asyncio.Task[None]] = WeakValueDictionary()
+        self._handing_in: WeakValueDictionary[JobId, asyncio.Task[None]] = WeakValueDictionary()
         self._tasks: set[asyncio.Task[None]] = set()
         self._alarm: asyncio.Task[None] | None = None
         self._alarm_at = inf
         self._vacating: asyncio.Task[None] | None = None
         self._over = False
-        self._last_steps: set[tuple[JobId, type]] | None = None  # of its jobs' saves, once it is stopping
         self.spawn(self._clock.keep_ticking())
         self.spawn(self._keep_asking_if_removed())
         self.spawn(self.adapter.memory.keep_watch())
@@ -221,8 +225,6 @@ class Agent:
             for job, checkpoint in self._core.copies():
                 if not self.adapter.will_keep(job, checkpoint):
                     self.tell(events.CopyDamaged(job, checkpoint))
-        if self._last_steps is not None and isinstance(event, SAVE_STEPS) and self._workers_of(event.job):
-            self._last_steps.add((event.job, type(event)))
         if isinstance(event, events.Lending):
             self.link.set_present(event.serving)
             if self._core.vacating and not self._vacating:
@@ -231,16 +233,22 @@ class Agent:
             self._divide_disk()
         self._set_alarm()
 
-    async def stop(self) -> None:
-        """Has the jobs saved, kills them, says that they are lost, and ends every task (rule 12)."""
-        steps = self._last_steps = set()
-        self.tell(events.Leaving())
-        await wait_for_last_saves(
-            lambda: self.has_jobs and self.link.is_connected and not self._over,
-            self._inputs.is_checking,
-            self._clock.now,
-            lambda: (len(steps), self._core.instances),
-        )
+    async def recall_parked(self) -> None:
+        """Before its first greeting, or an older checkpoint might be restored."""
+        for job, note in (await in_thread(self._parking.recall)).items():
+            self.tell(events.Parked(job, note.parked))
+            if note.parked.proposal is None:
+                self._handing_in[job] = self.spawn(self._hand_in(job, note))
+
+    async def stop(self, going: events.Going = events.Going.STOP) -> None:
+        """Parks the jobs, kills them, says that they are lost, and ends every task (rule 12)."""
+        self.tell(events.Leaving(going))
+        asked_at = -inf
+        while not (self._over or self._core.may_leave(self._now(), is_heard=self.link.is_connected)):
+            if self._now() >= asked_at + 1.0:
+                asked_at = self._now()
+                ask_systemd_for_time(CLEAN_UP_SECONDS)
+            await asyncio.sleep(LEAVE_LOOK_SECONDS)
         self.tell(events.Shutdown())
         if not self._over:
             self._over = True
@@ -285,6 +293,10 @@ class Agent:
                 self.adapter.drop(effect.job, effect.checkpoint)
             case effects.PersistCopy():
                 self.spawn(self.adapter.persist(effect.job, effect.checkpoint))
+            case effects.Unpark():
+                if handing_in := self._handing_in.pop(effect.job, None):
+                    handing_in.cancel()
+                self.spawn(in_thread(self._parking.forget, effect.job))
             case effects.VerifyCopy():
                 self.spawn(self.adapter.verify(effect.job, effect.checkpoint))
             case _:
@@ -342,6 +354,10 @@ class Agent:
         """A recovered ledger gets back only a save that is noted and still here, so the note goes first."""
         if not self._memory.has_noted(self._core.saves()):
             await self._memory.write(self._core.saves)
+
+    async def _hand_in(self, job: JobId, note: Note) -> None:
+        with self._mishaps.containing(job, "uploading its output"):
+            self.tell(await self._parking.hand_in(job, note, self._vault))
 
     async def _stock(self, order: Prepare) -> None:
         arrived = False

@@ -32,6 +32,7 @@ from tidepool.node.folder import Layout
 PLAN_FILE = "pool.json"
 STALL_SECONDS = 90.0  # how long to wait when no further node becomes ready
 _GRACE_SECONDS = 10.0
+_REBOOT_GRACE_SECONDS = 630.0  # as long as systemd gives an agent that keeps asking
 
 
 class NodeView(msgspec.Struct, frozen=True):
@@ -110,6 +111,24 @@ class LocalPool:
         stopped = [node for node in self.select(names) if not self.process(node)]
         self.launch(stopped)
         self.wait_until_listening(stopped)
+
+    def reboot(self, *names: str, off_seconds: float = 0.0) -> None:
+        """Stops them in good order, and starts them again. A host in an `erased` lab comes back empty."""
+        nodes = self.select(names)
+        hosts = [node for node in nodes if node.role is Role.HOST and self.process(node)]
+        for node in hosts:
+            Layout(self.folder(node)).rebooting.touch()
+        erased = {lab.name for campus in self.plan.fleet.campuses for lab in campus.labs if lab.erased}
+
+        def reboot(node: Node) -> None:
+            processes.stop(self._processes([node]), _REBOOT_GRACE_SECONDS)
+            if node.role is Role.HOST and node.grant.lab in erased:
+                self.wipe(node.name)
+            time.sleep(off_seconds)
+            self.start(node.name)
+
+        with ThreadPoolExecutor(len(nodes)) as threads:  # since one may stay until another is back
+            list(threads.map(reboot, nodes))
 
     def wipe(self, *names: str) -> None:
         from tidepool.node.running import locked  # slow to import, and kill and pause must be quick

@@ -21,6 +21,7 @@ class LabPlan(Struct, frozen=True):
     closes_at: int | None = None  # seconds after midnight on the campus's clock
     power: str | None = None  # a campus's labs with the same name here lose power together
     unsafe_hosts: bool = False  # they take jobs in spite of `Offer.unsafe`
+    erased: bool = False  # its hosts' disks are empty after each boot
 
 
 class CampusPlan(Struct, frozen=True):
@@ -208,6 +209,7 @@ class HostInfo(Struct, frozen=True):
     own_address: Address | None = None  # see `Hello`
     enrolment: int = 0  # see `Member`. The broker fills it in.
     reason_code: str = ""  # see `HostReason`
+    back_in: float = 0.0  # as in `Vitals`, if it will come back with its disk
 
 
 class Peer(Struct, frozen=True):

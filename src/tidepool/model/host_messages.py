@@ -67,6 +67,15 @@ class InstanceReport(Struct, frozen=True):
     stays_stopped: bool = False  # for its last save, at a limit or a reclaim
 
 
+class Parked(Struct, frozen=True):
+    """A runner's last capture, which its stopping agent wrote to its own disk. It is one of `copies`."""
+
+    checkpoint: Checkpoint
+    ran_seconds: float
+    follows: Checkpoint | None = None  # the capture before it, if the ledger had yet to decide that
+    proposal: Proposal | None = None  # once the agent's next run knows that the vault has its output
+
+
 class Holding(Message, frozen=True):
     """Everything that a host has of one job. Listing a copy vouches that it is whole, verified and synced.
 
@@ -84,6 +93,7 @@ class Holding(Message, frozen=True):
     disk: int = 0  # that `copies` take
     largest: int = 0  # the disk that one of them would take alone
     recall: str | None = None  # the latest `Ask.recall` that it has obeyed
+    parked: Parked | None = None
 
 
 class Vitals(Message, frozen=True):
@@ -102,6 +112,9 @@ class Vitals(Message, frozen=True):
     errors: int = 0  # unexpected ones that this run has met in its work for jobs
     is_cut_off: bool = False  # it needs the vault, and no broker answers it
     reason_code: str = ""  # see `HostReason`
+    is_leaving: bool = False  # its agent is stopping, and heeds `Stay`
+    reboots: bool = False  # it is leaving because its machine does
+    back_in: float = 0.0  # seconds from its leaving; 0 if it does not expect to be back
 
 
 class Hello(Message, frozen=True):
@@ -316,6 +329,13 @@ class Persist(Message, frozen=True):
     checkpoint: Checkpoint
 
 
+class Stay(Message, frozen=True):
+    """To a host that `is_leaving`: wait so long, since the job is to be saved elsewhere."""
+
+    job: JobId
+    seconds: float
+
+
 class Abort(Message, frozen=True):
     job: JobId
     id: str
@@ -372,6 +392,7 @@ JobOrder: TypeAlias = (
     | Due
     | Transfer
     | Persist
+    | Stay
     | Abort
     | Ask
     | AskTail

@@ -45,6 +45,7 @@ class Reason(StrEnum):
 
     # Its runner is lost
     CAMPUS_CUT_OFF = "campus_cut_off"
+    HOST_RESTARTS = "host_restarts"  # and has the job, or its latest draft, on its disk
     RESCUING = "rescuing"
     RESTORE_WAITS_FOR_SLOT = "restore_waits_for_slot"
     RESTORE_WAITS_FOR_HOST = "restore_waits_for_host"

@@ -34,6 +34,7 @@ class Layout:
         keys = path / "credentials"
         self.settings = path / "node.toml"
         self.lock = path / "node.lock"
+        self.rebooting = path / "rebooting"  # tells the host of a local pool why it is being stopped
         self.data = path / "data"
         self.keys = keys
         self.identity = keys / "identity.json"

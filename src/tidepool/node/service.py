@@ -15,7 +15,7 @@ from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.views import Role
 
 USER = "tidepool"
-CALL_SECONDS = 720  # a stopping agent may check its jobs' data for ten minutes
+CALL_SECONDS = 720  # a stopping agent may take ten minutes over its jobs
 HOME = Path("/var/lib/tidepool")
 UNITS = Path("/etc/systemd/system")
 PACKAGE = Path("/usr/lib/tidepool")
@@ -115,7 +115,8 @@ def tell_systemd_ready() -> None:
 
 def ask_systemd_for_time(seconds: float) -> None:
     """From now, in which to stop."""
-    _tell_systemd(b"EXTEND_TIMEOUT_USEC=%d" % (seconds * 1e6), os.environ.get("NOTIFY_SOCKET"))
+    with suppress(OSError):
+        _tell_systemd(b"EXTEND_TIMEOUT_USEC=%d" % (seconds * 1e6), os.environ.get("NOTIFY_SOCKET"))
 
 
 def _tell_systemd(message: bytes, address: str | None) -> None:

@@ -77,6 +77,8 @@ class Lab:
         self.memory = self.free_memory = 0
         self.closes = inf  # on the controller's clock
         self.power: str | None = None
+        self.is_erased = False  # at each boot
+        self.is_frail = False  # so, in a pool that has other labs. No job's copies are all in such labs.
 
     def fails_with(self, other: "Lab") -> bool:
         return self.power is not None and self.power == other.power and self.campus == other.campus
@@ -93,6 +95,9 @@ class Host:
         self.since = 0.0  # when it last came into touch or went out of it
         self.dead = False  # its agent is known to have ended, and its instances with it
         self.cut_off_since = inf  # from the brokers, though in touch with its controller
+        self.leaves_since = inf  # its agent said then that it is stopping, and has not started again
+        self.back_in = 0.0  # with its disk, by its own word. 0 if it has not said so.
+        self.is_erased_now = False  # it is leaving for a boot that empties its disk
         self.drained = False
         self.unfit_since = inf  # by its own word
         self.reason = self.reason_code = ""
@@ -129,6 +134,10 @@ class Host:
     def is_known_gone(self) -> bool:
         """Unlike one that is only silent."""
         return self.dead or self.is_revoked
+
+    @property
+    def is_leaving(self) -> bool:
+        return self.leaves_since < inf
 
     @property
     def is_revoked(self) -> bool:
@@ -215,6 +224,7 @@ class Host:
             bool(self.misfits),
             own_address=self.own_address,
             reason_code=self.reason_code,
+            back_in=self.back_in,
         )
 
     def has_copy(self, job: JobId, checkpoint: Checkpoint | None) -> bool:
@@ -299,6 +309,7 @@ class Fleet:
             lab.power = plans.lab(lab.name).power
             for host in lab.hosts:
                 self._set_budgets(host)
+        self._mark_erased_labs()
         changed = [host for host in self.hosts.values() if host.drained != self._is_drained(host)]
         for host in changed:
             host.drained = not host.drained
@@ -340,6 +351,13 @@ class Fleet:
         plan = self.plans.campus(campus)
         return plan.relay_link or max(plan.host_link, self.plans.uplink_budget(campus))
 
+    def _mark_erased_labs(self) -> None:
+        for lab in self.labs.values():
+            lab.is_erased = self.plans.lab(lab.name).erased
+        has_others = not all(lab.is_erased for lab in self.labs.values())
+        for lab in self.labs.values():
+            lab.is_frail = lab.is_erased and has_others
+
     def _is_drained(self, host: Host) -> bool:
         return self.plans.campus(host.lab.campus).drains(host.info)
 
@@ -367,6 +385,7 @@ class Fleet:
             link = Duplex(name, self.plans.lab_budget(campus, name))
             self.labs[name] = lab = Lab(name, campus, link, self.uplink_of(campus))
             lab.power = self.plans.lab(name).power
+            self._mark_erased_labs()
             (self.home_labs if campus == self.campus else self.other_labs).append(lab)
             if campus != self.campus:
                 self.other_campuses.setdefault(campus, Campus(campus, lab.uplink)).labs.append(lab)

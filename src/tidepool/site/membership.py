@@ -11,6 +11,8 @@ from tidepool.site.fleet import NO_ROOM, Host
 from tidepool.site.services.pacing import Pacer
 from tidepool.site.state import CampusState
 
+LONGEST_RETURN_SECONDS = 1200.0
+
 
 class Membership:
     def __init__(self, state: CampusState, pacer: Pacer, unsafe_hosts: bool) -> None:
@@ -27,6 +29,8 @@ class Membership:
         if is_new:
             host.since = state.clock.now
             state.fleet.take_offer(host, info.offer)
+        if is_new or not host.local:
+            self._note_leaving(host, info.back_in > 0, info.back_in)
         if info.enrolment > host.enrolment:
             host.enrolment = info.enrolment
             if host.is_revoked:  # which nothing else undoes
@@ -151,6 +155,8 @@ class Membership:
         host.writes_left = inf if vitals.writes_left is None else vitals.writes_left
         host.damaged, host.damage, host.written = vitals.damaged, vitals.damage[:200], vitals.written
         host.errors = vitals.errors
+        host.is_erased_now = vitals.reboots and (host.lab.is_erased or not host.keeps_copies)
+        self._note_leaving(host, vitals.is_leaving, 0.0 if host.is_erased_now else vitals.back_in)
         host.unfit_since = inf if vitals.fit else min(host.unfit_since, self._state.clock.now)
         code = vitals.reason_code
         if not vitals.fit:
@@ -166,6 +172,13 @@ class Membership:
             self._set_state(host, HostState.BENCHED, *benched)
         else:
             self._set_state(host, HostState.READY, "")
+
+    def _note_leaving(self, host: Host, is_leaving: bool, back_in: float) -> None:
+        back_in = min(back_in, LONGEST_RETURN_SECONDS) if back_in > 0 else 0.0
+        if (is_leaving, back_in) != (host.is_leaving, host.back_in):
+            host.leaves_since, host.back_in = self._state.clock.now if is_leaving else inf, back_in
+            self._state.detector.note_plans_of(host)
+            self._state.mark_watchers(host)
 
     def _set_state(self, host: Host, new: HostState, reason: str, code: str = "") -> None:
         state = self._state

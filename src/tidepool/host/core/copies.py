@@ -57,6 +57,10 @@ class Copies:
             self._effects.append(PersistCopy(self._job, checkpoint))
         return may_write
 
+    @property
+    def is_persisting(self) -> bool:
+        return bool(self._persisting)
+
     def persisted(self, checkpoint: Checkpoint, succeeded: bool) -> None:
         self._persisting.discard(checkpoint)
         if not succeeded and checkpoint in self.kept and not self.is_on_disk(checkpoint):

@@ -65,6 +65,12 @@ class Capture(InstanceEffect, frozen=True):
     end: Outcome | None = None
     draft: Checkpoint | None = None  # that a peer has; then only what has changed since need be held
     stays_stopped: bool = False  # the job then waits for `Continue` or `Kill`
+    parks: bool = False  # it first goes to the host's own disk, which `Parked` or `Unparked` answers
+    follows: Checkpoint | None = None  # as in `Parked`
+
+
+class Hurry(InstanceEffect, frozen=True):
+    """From now on, let no upload hold up the job's last capture."""
 
 
 class UploadEnd(InstanceEffect, frozen=True):
@@ -132,12 +138,19 @@ class PersistCopy(Struct, frozen=True):
     checkpoint: Checkpoint
 
 
+class Unpark(Struct, frozen=True):
+    """Delete the note of the job's parked capture."""
+
+    job: JobId
+
+
 Report: TypeAlias = Holding | Vitals | TransferFailed  # for the controller; dropped while there is none
 InstanceWork: TypeAlias = (
     MakeCandidate
     | Start
     | SetDue
     | Halt
+    | Hurry
     | Continue
     | UploadOutput
     | Capture
@@ -147,4 +160,4 @@ InstanceWork: TypeAlias = (
     | Remove
 )
 CopyWork: TypeAlias = SendCopy | ReceiveCopy | SetRate | CancelTransfer | DropCopy | VerifyCopy
-Effect: TypeAlias = Report | InstanceWork | CopyWork | PersistCopy
+Effect: TypeAlias = Report | InstanceWork | CopyWork | PersistCopy | Unpark

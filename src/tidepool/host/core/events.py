@@ -1,9 +1,11 @@
 """What happens on a host, as told to its core. An event about something that is gone is harmless."""
 
+from enum import StrEnum
 from typing import TypeAlias
 
 from msgspec import Struct
 
+from tidepool.model import host_messages
 from tidepool.model.host_messages import (
     Abort,
     Ask,
@@ -12,6 +14,7 @@ from tidepool.model.host_messages import (
     News,
     Persist,
     Prepare,
+    Stay,
     Transfer,
     TransferFault,
 )
@@ -150,6 +153,21 @@ class Persisted(Struct, frozen=True):
     copy: Copy | None  # None if it could not be written
 
 
+class Parked(Struct, frozen=True):
+    """A runner's last capture is on the disk. This is told again when its output is in the vault."""
+
+    job: JobId
+    parked: host_messages.Parked
+    copy: Copy | None = None  # if it is new
+
+
+class Unparked(Struct, frozen=True):
+    """It could not be written, or can never be saved."""
+
+    job: JobId
+    checkpoint: Checkpoint
+
+
 class CopyDamaged(Struct, frozen=True):
     """It failed verification and has been set aside, or was a draft that had to give up its memory."""
 
@@ -209,8 +227,18 @@ class Welcomed(Struct, frozen=True):
     can_save: bool  # whether that controller can save what this host captures
 
 
+class Going(StrEnum):
+    """Why an agent stops."""
+
+    STOP = "stop"  # nothing says that it will be back, as when its machine is switched off
+    RESTART = "restart"
+    REBOOT = "reboot"
+
+
 class Leaving(Struct, frozen=True):
-    """The agent was told to stop, and gives its runners a moment to be saved. `Shutdown` follows."""
+    """The agent was told to stop. `Shutdown` follows once `HostCore.may_leave`."""
+
+    going: Going = Going.STOP
 
 
 class Shutdown(Struct, frozen=True):
@@ -225,7 +253,7 @@ class Wake(Struct, frozen=True):
     """The time that `HostCore.next_wake` named has come."""
 
 
-Order: TypeAlias = News | Prepare | Discard | Due | Transfer | Persist | Abort | Ask
+Order: TypeAlias = News | Prepare | Discard | Due | Transfer | Persist | Stay | Abort | Ask
 Progress: TypeAlias = (
     Prepared
     | SafePoint
@@ -246,7 +274,9 @@ Progress: TypeAlias = (
     | EndUploaded
     | ResultsRefused
 )
-JobEvent: TypeAlias = Order | Progress | TransferEnded | CopyDamaged | MemoryPinned | Persisted
+JobEvent: TypeAlias = (
+    Order | Progress | TransferEnded | CopyDamaged | MemoryPinned | Persisted | Parked | Unparked
+)
 Event: TypeAlias = (
     JobEvent
     | Damaged

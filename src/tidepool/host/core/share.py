@@ -1,9 +1,9 @@
 """All that a host has of one job: the latest record that it has seen, at most one instance, and copies."""
 
 from tidepool.host.core.copies import Copies, DiskUse
-from tidepool.host.core.effects import Effect
+from tidepool.host.core.effects import Effect, Unpark
 from tidepool.host.core.instance import Instance
-from tidepool.model.host_messages import Phase, TransferFailed, TransferFault
+from tidepool.model.host_messages import Parked, Phase, TransferFailed, TransferFault
 from tidepool.model.ids import HostName, JobId
 from tidepool.model.job import CommittedSave, JobRecord
 
@@ -15,6 +15,7 @@ class Share:
         self.instance: Instance | None = None
         self.copies = Copies(host, job, effects)
         self.save: CommittedSave | None = None  # the latest that it has had on its disk
+        self.parked: Parked | None = None
         self.must_report = False
         self.recall = ""
         self.recalled_at = sequence  # no report up to this one can be the ground for giving up a copy
@@ -59,6 +60,11 @@ class Share:
             self.copies.drop(saved)
             self.must_report = True
 
+    def unpark(self) -> None:
+        if self.parked:
+            self.parked, self.must_report = None, True
+            self._effects.append(Unpark(self.job))
+
     def remove_instance(self) -> None:
         if self.instance:
             self.instance.remove()
@@ -93,6 +99,10 @@ class Share:
 
     def advance(self, now: float) -> None:
         record, state = self.record, None
+        if parked := self.parked and self.parked.checkpoint:
+            is_decided = record and (parked == record.checkpoint or record.has_outlived(parked))
+            if is_decided or not self.copies.is_on_disk(parked):
+                self.unpark()
         if record and not self.instance:
             self._free_saved_draft(record)
         if record and record.saved and self.copies.is_on_disk(record.saved.checkpoint) and not self.lost_save:

@@ -3,7 +3,7 @@
 | Way        | Cause                       | The job runs until    | The instance ends when                  |
 |------------|-----------------------------|-----------------------|-----------------------------------------|
 | `Move`     | It is better off elsewhere. | its instance ends     | a fresh capture is saved                |
-| `Leaving`  | The agent is stopping.      | its instance ends     | as for a move, or the agent gives up    |
+| `Leaving`  | The agent is stopping.      | a `LastSave` follows  | that does, or the agent goes            |
 | `LastSave` | It has passed a size limit. | its capture begins    | that is decided, or has taken too long  |
 | `Deadline` | It has a time limit.        | the limit             | its end has been handed in              |
 | `Reclaim`  | The host's owner is back.   | that moment           | it has been captured                    |
@@ -28,7 +28,6 @@ _MOVED_FOR_ROOM = Outcome(
     Cause.LOST, detail="its host could not give it its new size", detail_code=Reason.RESIZED
 )
 
-LEAVING_SECONDS = 20.0  # that a stopping agent waits for last saves, besides its checks
 WORTH_A_LAST_SAVE_SECONDS = 5.0  # of work. A stop comes once, so it may be keener than a move.
 
 SNAPSHOT_SECONDS = 10.0  # for which a last snapshot is tried, since what declines it often lasts a moment
@@ -59,9 +58,6 @@ class Move:
         if self.outcome in (None, _MOVED_FOR_ROOM):
             self.outcome = _MOVED_FOR_ROOM if is_needed else None
 
-    def to_leave(self, outcome: Outcome) -> None:
-        self.outcome, self.is_captured = outcome, False
-
     def call_off(self) -> None:
         self.outcome = None
 
@@ -74,31 +70,29 @@ class Move:
     def capture_decided(self, *, is_saved: bool) -> None:
         self._is_saved = self.outcome is not None and is_saved
 
-    def may_go(self, ran: float, age: float, *, is_runner: bool, is_leaving: bool) -> bool:
+    def may_go(self, ran: float, age: float, *, is_runner: bool) -> bool:
         """`age` is the latest capture's. One that waited out an outage is too old, and is taken again."""
         if not self._is_saved:  # a job that has only just started has nothing to lose
             return is_runner and ran < RECENT_SECONDS and self.outcome != _MOVED_FOR_ROOM
-        is_older_than_stop = is_leaving and not self.is_captured
         self._is_saved = self.is_captured = False
-        return age < WORTH_A_LAST_SAVE_SECONDS if is_older_than_stop else self._freshness.accepts(age)
+        return self._freshness.accepts(age)
 
 
 @dataclass
 class Leaving:
     """Whatever stops the agent may be signalling the job too.
 
-    So no end is the job's own, and a capture that was under way counts only once the job has outlived it.
+    So no end is the job's own, and no capture begins or counts until the job has outlived that.
     """
 
     outcome: Outcome  # how the instance ends, whatever its job does
-    doubted_until: float | None  # None once no capture is in doubt
+    doubts_capture: bool  # one was under way
+    doubted_until: float = inf
 
-    def outlive(self, alarm: Alarm, now: float) -> None:
+    def is_outlived(self, alarm: Alarm, now: float) -> bool:
         """Call only between captures, since no signal takes effect while the job is stopped."""
-        if self.doubted_until is not None:
-            self.doubted_until = min(self.doubted_until, now + FAILURE_DOUBT_SECONDS)
-            if alarm.has_come(self.doubted_until, now):
-                self.doubted_until = None
+        self.doubted_until = min(self.doubted_until, now + FAILURE_DOUBT_SECONDS)
+        return alarm.has_come(self.doubted_until, now)
 
 
 class Hold(Enum):
@@ -112,12 +106,14 @@ class LastSave:
     """The job stands still from its capture on, so no work is lost."""
 
     outcome: Outcome  # how the instance ends
-    is_past_most: bool  # the job is to be held, even if it ends by itself meanwhile
+    is_past_most: bool  # `outcome` stands, even if the job ends by itself meanwhile
     capture_by: float
     at_risk: float  # seconds of work
     hold: Hold = Hold.RUNS
     taken: Checkpoint | None = None  # set with KILLED
     taken_at: float = inf
+    parks: bool = False  # its capture is yet to be written to the host's own disk
+    is_parked: bool = False
 
     def grow(self, outcome: Outcome, *, is_past_most: bool) -> None:
         if is_past_most or not self.is_past_most:
@@ -175,9 +171,6 @@ class Deadline:
 
     def call_now(self, now: float) -> None:
         self.call_at, self.patience = now, EARLIER_SAVE_SECONDS
-
-    def call_off(self) -> None:
-        self.call_at = inf
 
     def watch(self, save: Save, now: float) -> None:
         if self._was_capturing:

@@ -184,9 +184,6 @@ class Inputs:
                 if not await self._is_intact(job, files, asked_at, is_in_use=True, on_disk=on_disk):
                     raise OSError(errno.EIO, "Its software or data was damaged on this host")
 
-    def is_checking(self) -> bool:
-        return any(lock.locked() for lock in self._checking.values())
-
     async def _is_intact(
         self, job: JobId, files: Unpacked, asked_at: float, is_in_use: bool = False, on_disk: bool = False
     ) -> bool:

@@ -24,7 +24,9 @@ NAMED_RESULTS = 10
 async def upload_end(place: Workplace, order: effects.UploadEnd) -> Ending:
     services, spec = place.services, place.order.spec
     async with place.spool.turn:
-        output, receipts = await place.spool.upload(order.epoch, place.spool.positions(), order.committed)
+        output, receipts = await place.spool.upload(
+            order.epoch, place.spool.positions(), order.committed, is_last=True
+        )
     given = await services.inputs.index(place.order)
     launch = place.launch(order.epoch)
     async with AsyncExitStack() as lent:

@@ -5,22 +5,36 @@ import errno
 import mmap
 import os
 import zlib
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from contextlib import suppress
 from pathlib import Path
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from tidepool.drivers.interface import OutputPositions
-from tidepool.files import spool_file
+from tidepool.files import segments, spool_file
 from tidepool.host.instance.uploads import Uploads
 from tidepool.host.servers.retry import with_retries
 from tidepool.host.servers.vault import VaultClient
+from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.host_messages import MAX_TAIL_BYTES
 from tidepool.model.ids import JobId
 from tidepool.model.job import Output, SegmentReceipt, Stream, beyond
 from tidepool.net.pacer import Pacer
 from tidepool.tasks import in_thread
+
+HURRIED_SECONDS = 2.0
+
+
+class PutOff(TidepoolError):
+    """An upload has made way for the job's last capture."""
+
+
+class Unsent(NamedTuple):
+    before: Output  # what the vault has
+    receipts: tuple[SegmentReceipt, ...]  # for that
+    after: Output
 
 
 class Spool:
@@ -44,6 +58,8 @@ class Spool:
         self._checksums = dict.fromkeys(Stream, 0)  # of what has been uploaded
         self._next_marks = dict.fromkeys(Stream, 0)
         self._receipts: list[SegmentReceipt] = []
+        self._patience: float | None = None
+        self._timeout: asyncio.Timeout | None = None  # of the upload that may be put off
         self.turn = asyncio.Lock()  # taken before positions are noted, so that uploads keep their order
 
     def path(self, stream: Stream) -> Path:
@@ -60,12 +76,46 @@ class Spool:
         """What the vault does not have yet, and so takes up the job's disk."""
         return sum(_size(self.path(stream)) - self._uploaded_of(stream) for stream in Stream)
 
+    def hurry(self) -> None:
+        """From now on a slow upload raises `PutOff`, unless it is the last."""
+        self._patience = HURRIED_SECONDS
+        if self._timeout and self._timeout.when() is None:
+            self._timeout.reschedule(asyncio.get_running_loop().time() + HURRIED_SECONDS)
+
+    def foresee(self, positions: OutputPositions, committed: Output) -> Unsent:
+        """The heads that the next `upload` will return, worked out with no vault. Hold `turn`. Blocks."""
+        after = self._uploaded
+        for stream, end in ((Stream.STDOUT, positions.stdout), (Stream.STDERR, positions.stderr)):
+            head, checksum = after.head(stream), self._checksums[stream]
+            for piece in self.pieces(stream, self._start.head(stream).length + end):
+                head, checksum = segments.extend(head, bytes(piece))[0], zlib.crc32(piece, checksum)
+            if self._uploaded_of(stream) < end:
+                self._find_mark(stream, end, checksum)
+            after = replace(after, **{stream.value: head})
+        return Unsent(self._uploaded, beyond(committed, self._receipts), after)
+
+    def pieces(self, stream: Stream, length: int) -> Iterator[memoryview]:
+        """What the vault lacks of so much of the job's whole stream, a segment at a time. Blocks."""
+        end = length - self._start.head(stream).length
+        for offset in range(self._uploaded_of(stream), end, segments.SEGMENT_BYTES):
+            with self.path(stream).open("rb") as file:
+                yield memoryview(os.pread(file.fileno(), min(segments.SEGMENT_BYTES, end - offset), offset))
+
     async def upload(
-        self, epoch: int, positions: OutputPositions, committed: Output
+        self, epoch: int, positions: OutputPositions, committed: Output, *, is_last: bool = False
     ) -> tuple[Output, tuple[SegmentReceipt, ...]]:
         """Returns the heads at `positions`, and the receipts from `committed` on. Hold `turn`."""
-        await self._extend(epoch, Stream.STDOUT, positions.stdout)
-        await self._extend(epoch, Stream.STDERR, positions.stderr)
+        try:
+            async with asyncio.timeout(None if is_last else self._patience) as timeout:
+                self._timeout = None if is_last else timeout
+                await self._extend(epoch, Stream.STDOUT, positions.stdout)
+                await self._extend(epoch, Stream.STDERR, positions.stderr)
+        except TimeoutError:
+            if not timeout.expired():
+                raise
+            raise PutOff(Code.UNAVAILABLE, "Its host is stopping, and its output could not wait.") from None
+        finally:
+            self._timeout = None
         self._receipts = list(beyond(committed, self._receipts))
         return self._uploaded, tuple(self._receipts)
 
@@ -109,15 +159,19 @@ class Spool:
             with self._uploads.of(end - begin) as granted:
                 receipts = await with_retries(self._job, lambda: send(granted))
             # Without their receipts, the segments can never be committed.
-            mark = await in_thread(spool_file.find_mark, path, end, checksum, self._next_marks[stream])
-            if mark is None:
-                self._on_damage(f"the {stream} of job {self._job}")
-                raise OSError(errno.EIO, f"The host's disk has damaged the job's {stream}")
+            mark = await in_thread(self._find_mark, stream, end, checksum)
             self._checksums[stream], self._next_marks[stream] = checksum, mark
             self._receipts += receipts
             self._uploaded = replace(self._uploaded, **{stream.value: receipts[-1].after})
             if end > MAX_TAIL_BYTES + mmap.PAGESIZE:
                 await in_thread(_free, path, end - MAX_TAIL_BYTES)
+
+    def _find_mark(self, stream: Stream, end: int, checksum: int) -> int:
+        mark = spool_file.find_mark(self.path(stream), end, checksum, self._next_marks[stream])
+        if mark is None:
+            self._on_damage(f"the {stream} of job {self._job}")
+            raise OSError(errno.EIO, f"The host's disk has damaged the job's {stream}")
+        return mark
 
     def _uploaded_of(self, stream: Stream) -> int:
         return self._uploaded.head(stream).length - self._start.head(stream).length

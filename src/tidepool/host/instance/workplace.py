@@ -13,6 +13,7 @@ from tidepool.host.inputs.cache import Inputs, Mounts
 from tidepool.host.instance.output import Spool
 from tidepool.host.instance.uploads import Uploads
 from tidepool.host.mishaps import Mishaps
+from tidepool.host.parking import Parking
 from tidepool.host.servers.vault import VaultClient
 from tidepool.host.store_adapter import StoreAdapter
 from tidepool.host.tasks import Spawn, Tell
@@ -33,6 +34,7 @@ class Services:
     tell: Tell
     on_damage: Callable[[str], None]
     mishaps: Mishaps
+    parking: Parking
     is_alone: Callable[[], bool] = lambda: False  # no controller has served the host for some time
 
 

@@ -7,7 +7,8 @@ from tidepool.site.state import CampusState
 
 
 def span_two_labs(hosts: list[Host]) -> bool:
-    return any(host.lab is not hosts[0].lab for host in hosts)
+    """That no one event, a boot included, would empty both of."""
+    return any(host.lab is not hosts[0].lab for host in hosts) and not all(h.lab.is_frail for h in hosts)
 
 
 def counted(job: Job, holders: list[Host], runner: Host | None) -> list[Host]:
@@ -18,7 +19,7 @@ def counted(job: Job, holders: list[Host], runner: Host | None) -> list[Host]:
 
 
 def must_go(job: Job, holder: Host) -> bool:
-    return holder.drained or holder.is_in_the_way(job.id)
+    return holder.drained or holder.is_erased_now or holder.is_in_the_way(job.id)
 
 
 def needs_repair(state: CampusState, job: Job, runner: Host | None) -> bool:

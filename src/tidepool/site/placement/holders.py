@@ -8,6 +8,7 @@ from tidepool.policy.links import Link
 from tidepool.policy.timetable import DAY
 from tidepool.policy.tuning import Tuning
 from tidepool.policy.write_budget import BUSIEST_HOST
+from tidepool.site.copies.facts import span_two_labs
 from tidepool.site.fleet import Host, Lab
 from tidepool.site.job import Job
 from tidepool.site.placement.disk import disk_for
@@ -63,16 +64,14 @@ class HolderPlacement:
 
     def holder_in_the_way(self, job: Job, runner: Host | None, beside: Sequence[Host]) -> Host | None:
         """One that is being cleared for a waiting job, which matters less than a second copy."""
-        taken = {host.lab for host in beside}
-        hosts = (host for lab in self._state.fleet.labs.values() if lab not in taken for host in lab.free)
+        labs = self._state.fleet.labs.values()
+        hosts = (host for lab in labs for host in lab.free if _is_apart(host, beside))
         return next((h for h in hosts if h.cleared_for and could_hold(self._state, job, h, runner)), None)
 
     def spare(self, job: Job, runner: Host | None, beside: Sequence[Host]) -> Host | None:
         """A host in another lab of this campus that has an old copy, and could become a holder."""
         for host in self._state.present.get(job.id, ()):
-            is_apart = place_of(self._state, host.lab, runner) is Place.HOME and all(
-                host.lab is not h.lab for h in beside
-            )
+            is_apart = place_of(self._state, host.lab, runner) is Place.HOME and _is_apart(host, beside)
             if is_apart and host.has_base(job.id) and takes_copy(self._state, job, host, runner):
                 return host
         return None
@@ -181,6 +180,7 @@ class HolderPlacement:
         age += self._overused(job, each_host / state.fleet.writes.daily)
         age += self._overused(job, lab.copies.weight / lab.link.inward.budget / tuning.spare_share)
         loss = tuning.power_off_loss_seconds * self._may_go_too(lab, beside)
+        loss += tuning.erased_copy_seconds * lab.is_frail
         loss += tuning.hoarding_loss_seconds * self._hoarding(lab)
         if lab.campus != state.fleet.campus:
             age += self._age_behind(job, lab.uplink.inward)
@@ -270,6 +270,10 @@ def wants_spare(job: Job, runner: Host, tuning: Tuning) -> bool:
     """Whether a whole copy takes long, and a delta is a small part of it."""
     is_slow = job.size / runner.links[0].outward.budget > tuning.spare_from_seconds
     return is_slow and 0 < job.pace.delta.size < job.size / 3
+
+
+def _is_apart(host: Host, beside: Sequence[Host]) -> bool:
+    return all(span_two_labs([host, each]) for each in beside)
 
 
 def _rivals(host: Host, runner: Host | None) -> int:

@@ -36,6 +36,8 @@ def tiers_of_labs(
     state: CampusState, job: Job, runner: Host | None, taken: set[Lab], better_than: Place
 ) -> Iterator[list[Lab]]:
     fleet = state.fleet
+    if any(lab.is_frail for lab in taken):
+        taken = taken | {lab for lab in fleet.labs.values() if lab.is_frail}
     places = [place for place in Place if place < better_than]
     if Place.REMOTE in places and not _uplink_allows(state, job):
         # Saves that wait for a choked uplink lose more than a copy beside the runner risks.

@@ -27,6 +27,7 @@ from tidepool.site.reconcile.moves import (
     wanted_move,
 )
 from tidepool.site.reconcile.restoring import Restoring
+from tidepool.site.reconcile.returns import Returns, parked_on
 from tidepool.site.services.detector import Verdict
 from tidepool.site.state import CampusState
 
@@ -47,6 +48,7 @@ class Running:
         self._restoring = restoring
         self._keeper = keeper
         self._results = results
+        self._returns = Returns(state, keeper)
 
     def step(self, job: Job, placement: Placement, runner: Host) -> None:
         instance = job.instance_of(placement, runner)
@@ -54,6 +56,9 @@ class Running:
         job.run.note_runner(runner, instance is not None, self._state.clock.now)
         job.run.platform = None
         asked = requests.follow_request(job, self._state.clock.now)
+        if self._returns.holds_up(job, runner, instance):
+            self._restoring.enter(job, RunPhase.GRACE)
+            return
         if runner.in_touch and instance and not ending:
             if job.spec.snapshots and instance.phase is not Phase.FINISHING:
                 job.run.platform = _platform_of_next_save(job, placement, runner)
@@ -70,7 +75,7 @@ class Running:
         job.run.move_after = job.run.leaves_for = None
         if not (ending and ending.outcome.is_success) and rescue(self._state, self._keeper, job, runner):
             self._restoring.enter(job, RunPhase.RESCUING)
-        elif instance and ending:
+        elif instance and ending and not parked_on(job, runner):  # which that would rule out
             self._end(job, placement, runner, instance, ending)
         elif asked and self._state.detector.verdict(runner) is not Verdict.UNKNOWN:
             self._state.change(job, SaveAnswer(requests.is_met(job, asked)))
@@ -212,7 +217,8 @@ class Running:
         ):
             self._restoring.enter(job, RunPhase.GRACE)
         elif verdict in (Verdict.ALIVE, Verdict.DEAD):  # if it is alive, it has reported without the instance
-            self._restoring.step(job, runner, is_dead=True)
+            may_return = (runner.is_leaving or not runner.in_touch) and parked_on(job, runner)
+            self._restoring.step(job, runner, is_dead=not may_return)
             # Unless that step has had more to say.
             if job.record.state is JobState.RUNNING or job.record.reason_code == Reason.RESUMING:
                 state.note(job, JobState.RESTORING, *reasons.lost_on(runner))

@@ -17,6 +17,8 @@ from tidepool.site.fleet import Fleet, Host, Lab
 
 # From a runner's last beat until every idle host that was cut off with it has been missed too
 ROLL_CALL_SECONDS = BUSY_BEAT_SECONDS + IDLE_BEAT_SECONDS + SILENCE_SECONDS + 2 * CHECK_SECONDS
+PATIENCE = 2.5  # times as long as a host said that it would be away
+MANY_DUE = 0.25  # of a campus's hosts
 
 
 class Verdict(Enum):
@@ -41,6 +43,9 @@ class FailureDetector:
         self._back_at = -inf  # when the campus last came back from being wholly out of touch
         self._silences: deque[float] = deque()
         self._lab_silenced_at: dict[Lab, float] = {}
+        self._due: dict[
+            Host, None
+        ] = {}  # this campus's that said that they would be back, the earliest first
 
     # Events
 
@@ -89,7 +94,25 @@ class FailureDetector:
             self._is_deserted = self._is_silent
         self._silences.append(now)
 
+    def note_plans_of(self, host: Host) -> None:
+        self._due.pop(host, None)
+        if host.local and host.back_in:
+            self._due[host] = None
+
     # Questions
+
+    def is_due_back(self, host: Host) -> bool:
+        """It is leaving, or has left, only to restart."""
+        if not host.back_in or host.is_revoked:
+            return False
+        return host.in_touch or not self._clock.reached(host.since + PATIENCE * host.back_in)
+
+    def are_many_due(self) -> bool:
+        """Then those that are left cannot take their jobs and copies, and may be about to go too."""
+        while self._due and not self.is_due_back(first := next(iter(self._due))):
+            del self._due[first]
+        hosts = sum(len(lab.hosts) for lab in self._fleet.home_labs if not lab.is_erased)
+        return len(self._due) > max(1.0, MANY_DUE * hosts)
 
     def verdict(self, host: Host) -> Verdict:
         if host.in_touch:

@@ -1,0 +1,160 @@
+"""What becomes of a job whose hosts leave in good order, and may soon be back.
+
+| Its runner                      | The job                                                              |
+|---------------------------------|----------------------------------------------------------------------|
+| is leaving                      | is saved elsewhere if that is quicker, or is the only way            |
+| is due back, with the job       | waits for it, unless doing the work again elsewhere is far quicker   |
+| is back, with the job parked    | has that capture made its draft, which outranks any older            |
+| is gone                         | waits for a peer that is due back with its draft                     |
+"""
+
+from tidepool.model.host_messages import InstanceReport, Parked, Persist, Stay
+from tidepool.model.job import Checkpoint, JobState
+from tidepool.model.reasons import Reason
+from tidepool.model.site_messages import Note, Skip
+from tidepool.site.copies.keeper import Keeper
+from tidepool.site.copies.save import Capture, SavePhase
+from tidepool.site.fleet import Host
+from tidepool.site.job import Job
+from tidepool.site.state import CampusState
+
+STAY_SECONDS = 10.0  # at a time
+QUICK_SAVE_SECONDS = 20.0  # by which a save elsewhere may put off a host's return
+RESTORE_SECONDS = 60.0  # what going elsewhere is taken to cost, with the copies that it makes necessary
+
+
+def parked_on(job: Job, runner: Host) -> Parked | None:
+    """The last capture of the job's runner, if it is on that host's disk and can still be saved."""
+    holding, record = runner.holdings.get(job.id), job.record
+    parked = holding.parked if holding and not (runner.is_revoked or runner.is_erased_now) else None
+    if parked is None or parked.checkpoint.epoch != record.epoch:
+        return None
+    is_to_come = parked.checkpoint.number >= record.next_number
+    return parked if is_to_come or parked.checkpoint == record.draft else None
+
+
+class Returns:
+    def __init__(self, state: CampusState, keeper: Keeper) -> None:
+        self._state = state
+        self._keeper = keeper
+
+    def holds_up(self, job: Job, runner: Host, instance: InstanceReport | None) -> bool:
+        """Whether nothing else is to be done about the job's run just now."""
+        is_alive = runner.in_touch and instance is not None and instance.ending is None
+        if runner.is_erased_now or not is_alive:
+            self._keep_draft(job, runner)
+        if runner.in_touch and runner.is_leaving and instance and (is_alive or job.save.is_rescue):
+            return self._sees_off(job, runner, instance)
+        if is_alive or (instance and instance.ending and instance.ending.output):
+            return False  # it runs, or its own end has been handed in
+        if runner.in_touch and not runner.is_leaving and (parked := parked_on(job, runner)):
+            return self._takes_up(job, runner, parked)
+        awaited = self._awaited(job, runner, instance)
+        if awaited:
+            self._set_aside(job)
+            why = f"Waiting for {awaited.name}, which is restarting and has its latest work."
+            self._state.note(job, JobState.RESTORING, Reason.HOST_RESTARTS, why)
+        return awaited is not None
+
+    def _sees_off(self, job: Job, runner: Host, instance: InstanceReport) -> bool:
+        """Its job is standing still, or soon will be."""
+        state, holders = self._state, job.save.holders
+        is_captured = instance.ending or (instance.proposal and instance.proposal.must_be_saved)
+        if runner.back_in and (parked_on(job, runner) or not is_captured):
+            route = job.way_to_holders or [link.outward for link in runner.links[:2]]
+            seconds = max((link.owed_bytes + job.size) / link.budget for link in route)
+            is_quicker = seconds < QUICK_SAVE_SECONDS and runner.back_in > RESTORE_SECONDS
+            if not (is_quicker and all(host.takes_more for host in holders)) or state.detector.are_many_due():
+                self._set_aside(job)
+                return True
+            if not state.clock.reached(runner.leaves_since + 2 * QUICK_SAVE_SECONDS):
+                self._ask_to_stay(job, runner)
+        elif runner.is_erased_now and (
+            state.detector.are_many_due() or any(map(state.detector.is_due_back, holders))
+        ):
+            self._set_aside(job)
+            self._ask_to_stay(job, runner)
+            return True
+        elif runner.is_erased_now or self._keeper.to_holders(job):
+            self._ask_to_stay(job, runner)
+        return False
+
+    def _ask_to_stay(self, job: Job, runner: Host) -> None:
+        clock = self._state.clock
+        if clock.reached(job.run.asked_to_stay_at + STAY_SECONDS / 3):
+            job.run.asked_to_stay_at = clock.now
+            self._state.order(runner, Stay(job.id, STAY_SECONDS))
+            clock.again_in(STAY_SECONDS / 3)
+
+    def _set_aside(self, job: Job) -> None:
+        """A runner that still has the capture goes on listing it."""
+        if job.save.phase in (SavePhase.DRAFTING, SavePhase.REPLICATING):
+            self._keeper.withdraw(job)
+            job.save.give_up()
+        job.save.runner_is_well()
+
+    def _keep_draft(self, job: Job, runner: Host) -> None:
+        """A peer that leaves would take it along, when the runner's own disk will have nothing later."""
+        draft = job.record.draft
+        for host in self._state.sources(job, draft) if draft and not runner.back_in else ():
+            if draft and host.back_in and host is not runner and not host.has_copy(job.id, draft):
+                self._state.order(host, Persist(job.id, draft))
+
+    def _awaited(self, job: Job, runner: Host, instance: InstanceReport | None) -> Host | None:
+        state, record, detector = self._state, job.record, self._state.detector
+        parked = parked_on(job, runner)
+        if job.run.candidate or record.trial:
+            return None
+        # An agent may go before its last word is heard.
+        if (parked or (instance.ending is None if instance else not runner.run)) and detector.is_due_back(
+            runner
+        ):
+            return None if self._is_quicker_elsewhere(job, runner, parked) else runner
+        if record.draft is None or any(not host.back_in for host in state.sources(job, record.draft)):
+            return None
+        peers = (host for host in state.present.get(job.id, ()) if host.can_send(job.id, record.draft))
+        return next((host for host in peers if host is not runner and detector.is_due_back(host)), None)
+
+    def _is_quicker_elsewhere(self, job: Job, runner: Host, parked: Parked | None) -> bool:
+        """Only hosts that have stayed count. If one is back already, the runner soon will be."""
+        state, record = self._state, job.record
+
+        def is_at_hand(checkpoint: Checkpoint | None) -> bool:
+            sources = state.sources(job, checkpoint) if checkpoint else []
+            return any(not host.back_in and host.since < runner.leaves_since for host in sources)
+
+        if parked and is_at_hand(parked.checkpoint):
+            return True
+        if state.detector.are_many_due() or not is_at_hand(record.checkpoint):
+            return False
+        since = job.unprotected_since if is_at_hand(record.draft) else job.unsaved_since
+        return runner.leaves_since - since + RESTORE_SECONDS < runner.back_in
+
+    def _takes_up(self, job: Job, runner: Host, parked: Parked) -> bool:
+        """Makes the capture the job's draft. From then on it is rescued like any other."""
+        state, record, now = self._state, job.record, self._state.clock.now
+        is_named = parked.checkpoint == record.draft
+        if is_named and (job.save.draft or record.draft_proposal):
+            return False
+        saved = record.saved
+        work = parked.ran_seconds - (
+            saved.ran_seconds if saved and saved.checkpoint.epoch == record.epoch else 0
+        )
+        if record.trial and job.run.trial_started_at is not None and now - job.run.trial_started_at > work:
+            return False
+        if parked.proposal is None:  # its output is on its way to the vault
+            return not state.clock.reached(runner.since + max(work, RESTORE_SECONDS))
+        self._set_aside(job)
+        if record.trial:
+            why = f"{runner.name} is back with later work."
+            state.change(job, Note(JobState.RESTORING, why, void_trial=True, code=Reason.HOST_RESTARTS))
+        elif is_named:
+            job.save.draft_found(Capture(parked.proposal, now))
+            return False
+        elif parked.checkpoint.number == record.next_number:
+            state.change(job, Skip(parked.checkpoint, 0.0, parked.proposal))
+        elif parked.follows and parked.follows.number == record.next_number:
+            state.change(job, Skip(parked.follows))
+        else:
+            return False
+        return True

@@ -1,0 +1,68 @@
+"""How long a stopping agent stays, and what it makes of systemd's queue."""
+
+import pytest
+
+from tests.host.test_snapshot_core import FIRST, SPEC, Script
+from tidepool.host import going
+from tidepool.host.core import events
+from tidepool.host.core.events import Going
+from tidepool.model.host_messages import Parked, Stay
+
+
+def leaving(why):
+    host = Script(spec=SPEC).run()
+    host.wait(30)
+    host.tell(events.Leaving(why))
+    assert host.wait(1) == "SetDue"
+    return host
+
+
+def parked(why):
+    host = leaving(why)
+    host.step(events.SafePoint)
+    host.tell(events.Parked("7", Parked(FIRST, 31.0), events.Copy(FIRST, 1, 1)))
+    return host
+
+
+def stays(host, is_heard=True):
+    return next(n for n in range(1000) if host.core.may_leave(host.now + n, is_heard=is_heard))
+
+
+@pytest.mark.parametrize("why", Going)
+def test_a_slow_capture_or_check_is_awaited_for_ten_minutes_and_a_job_that_offers_none_for_20_s(why):
+    host = leaving(why)
+    assert stays(host, is_heard=False) == 19
+    assert host.step(events.SafePoint) == "Capture"
+    assert stays(host, is_heard=False) == 599
+
+
+def test_a_host_that_will_be_back_goes_once_its_jobs_are_parked_unless_it_is_asked_to_stay():
+    host = parked(Going.REBOOT)
+    assert (host.vitals.reboots, stays(host)) == (True, 0)
+    host.tell(Stay("7", 10.0))
+    assert (stays(host), stays(host, is_heard=False)) == (10, 0)
+    host.tell(Stay("7", 1e9))
+    assert stays(host) == 599
+
+
+def test_any_other_waits_for_a_save_if_a_controller_hears_it():
+    host = parked(Going.STOP)
+    assert (host.vitals.back_in, stays(host), stays(host, is_heard=False)) == (0, 20, 0)
+
+
+@pytest.mark.parametrize(
+    ("queued", "why"),
+    [
+        ("7 reboot.target start waiting\n9 tidepool-host.service stop running", Going.REBOOT),
+        ("7 poweroff.target start waiting\n9 tidepool-host.service stop running", Going.STOP),
+        ("9 tidepool-host.service restart running", Going.RESTART),
+        ("8 cups.service restart running\n9 tidepool-host.service stop running", Going.STOP),
+        ("", Going.STOP),
+    ],
+)
+def test_systemds_queue_says_why_the_agent_stops(tmp_path, monkeypatch, queued, why):
+    (tmp_path / "systemctl").write_text(f"#!/bin/sh\necho '{queued}'\n")
+    (tmp_path / "systemctl").chmod(0o755)
+    monkeypatch.setattr(going, "SYSTEMD", tmp_path)
+    monkeypatch.setenv("PATH", str(tmp_path), prepend=":")
+    assert going.why_stopping(tmp_path) is why

@@ -1,0 +1,147 @@
+"""Hosts that reboot in good order keep their jobs, and the pool waits for them."""
+
+import pytest
+from msgspec.structs import replace
+
+from drills.chaos.disk import Disk
+from drills.chaos.layout import MIB, grid
+from tests.chaos.scripted import LONG, Pool
+from tidepool.host.core.events import Going
+from tidepool.model.fleet import CampusPlan, LabPlan
+
+HEAVY = replace(LONG, size=32 * MIB, delta_size=32 * MIB)
+
+
+def new_pool(erased=""):
+    labs = tuple(LabPlan(f"north-{letter}", erased=True) for letter in erased)
+    plans = (CampusPlan("north", daily_writes=100 * MIB, labs=labs),)
+    return Pool(grid("north", 4, 2), plans, imitates_snapshots=True)
+
+
+def with_an_old_save(pool, **options):
+    job = pool.saved_job(HEAVY, checkpoint_every=None, **options)
+    pool.until(lambda: pool.status(job).at_risk_seconds > 600 and pool.status(job).draft_age_seconds, 3000)
+    return job
+
+
+def reboot(pool, machine, off_seconds=180.0):
+    def go_off():
+        if machine.desktop.lab in pool.layout.erased:
+            machine.replace_disk(Disk())
+        machine.power_off()
+        pool.clock.after(off_seconds, machine.start)
+
+    machine.stop_agent(Going.REBOOT, lambda: pool.clock.after(0.5, go_off))
+
+
+def reboot_all(pool, job, runner_is_off_for=200.0):
+    runner = pool.runner(job)
+    for machine in pool.machines.values():
+        reboot(pool, machine, runner_is_off_for if machine is runner else 150.0)
+    return runner
+
+
+def repeated(pool, job, seconds=400):
+    """Steps, once it runs for good again."""
+    first = pool.starts(job)[0]
+    pool.until(lambda: (view := pool.status(job)).state == "running" and view.epoch > first.epoch, seconds)
+    pool.run(1)
+    return len(first.lines) - len(pool.oracle.runs[pool.oracle.records[job].runner.ticket].began_with)
+
+
+@pytest.mark.parametrize("loses_controller", [False, True])
+def test_a_job_waits_for_its_rebooting_host_though_its_holders_are_back_first(loses_controller):
+    job = with_an_old_save(pool := new_pool())
+    others = [machine for machine in pool.machines.values() if machine is not pool.runner(job)]
+    copies, runner = [set(machine.disk.written) for machine in others], reboot_all(pool, job)
+    pool.run(30)
+    for controller in pool.controllers.values() if loses_controller else ():
+        controller.process.kill()
+        controller.start()
+    pool.run(160)
+    assert pool.status(job).reason_code == "host_restarts"
+    assert [set(machine.disk.written) for machine in others] == copies
+    assert (repeated(pool, job), pool.runner(job), len(pool.starts(job))) == (0, runner, 2)
+    pool.finish(job)
+    pool.until_clean()
+    assert not runner.disk.notes
+
+
+def test_a_host_that_reboots_alone_hands_its_job_over():
+    job = with_an_old_save(pool := new_pool())
+    reboot(pool, runner := pool.runner(job))
+    assert repeated(pool, job, 15) == 0 and pool.runner(job) is not runner
+
+
+def test_a_holder_that_reboots_is_not_replaced_unless_it_stays_away():
+    job = with_an_old_save(pool := new_pool())
+    first, second = holders = pool.holders(job)
+    reboot(pool, first)
+    pool.run(170)
+    assert pool.holders(job) == holders
+    pool.run(20)
+    reboot(pool, second, 1e6)
+    pool.until(lambda: second not in pool.holders(job), 500)
+
+
+def test_a_host_that_never_comes_back_is_given_up():
+    job = with_an_old_save(pool := new_pool())
+    reboot_all(pool, job, 1e6)
+    assert repeated(pool, job, 520) > 0
+
+
+def test_a_job_is_parked_with_no_server_in_reach_and_outranks_a_trial_from_its_older_save():
+    job = with_an_old_save(pool := new_pool())
+    pool.cut(list(pool.machines))
+    pool.run(5)
+    runner = reboot_all(pool, job, 175.0)
+    pool.run(10)
+    pool.heal()
+    pool.until(lambda: len(pool.starts(job)) == 2, 170)
+    assert (repeated(pool, job), pool.runner(job)) == (0, runner)
+
+
+@pytest.mark.parametrize("seconds", [1.0, 1.05, 1.1, 1.15, 1.2, 1.3])
+def test_a_power_cut_while_a_job_is_parked_loses_nothing_saved(seconds):
+    job = (pool := new_pool()).saved_job(HEAVY)
+    (runner := pool.runner(job)).stop_agent(Going.RESTART)
+    pool.run(seconds)
+    runner.power_off()
+    saved = len(pool.oracle.output(pool.oracle.records[job]))
+    runner.start()
+    pool.finish(job)
+    assert len(pool.starts(job)[-1].began_with) >= saved
+
+
+def test_an_erased_host_stays_until_the_others_are_back_to_take_its_job():
+    pool = new_pool("a")
+    for machine in pool.machines.values():
+        machine.lend(machine.desktop.lab == "north-a")
+    pool.run(2)
+    job = pool.submit(HEAVY, checkpoint_every=None)
+    pool.until_state(job, "running")
+    for machine in pool.machines.values():
+        machine.lend(True)
+    pool.run(600)
+    assert reboot_all(pool, job).desktop.lab == "north-a"
+    assert repeated(pool, job, 200) == 0
+
+
+def test_no_job_has_both_copies_in_erased_labs_unless_the_pool_has_no_others():
+    pool = new_pool("abc")
+    for job in [pool.saved_job() for _ in range(6)]:
+        assert "north-d" in {each.desktop.lab for each in pool.holders(job)}
+    new_pool("abcd").saved_job()
+
+
+def test_jobs_and_copies_leave_an_erased_lab_before_a_declared_restart():
+    plan = CampusPlan("north", labs=(LabPlan("north-a", erased=True),), restarts_at=500)
+    pool = Pool(grid("north", 4, 2), (plan,), evacuate_seconds=200.0)
+    jobs = [pool.saved_job(checkpoint_every=60.0) for _ in range(3)]
+
+    def labs():
+        return {each.desktop.lab for job in jobs for each in (pool.runner(job), *pool.holders(job))}
+
+    assert labs() & pool.layout.erased
+    pool.run(495 - pool.clock.now)
+    assert not labs() & pool.layout.erased
