@@ -3,12 +3,13 @@
     python -m drills.bench.reboot [--jobs 40] [--mib 10] [--off 5] [--erased] [--servers]
 
 All the jobs run on one host, with only their first saves made. Each prints a random word at every step.
-The drill holds their hosts' files of output open, so it sees a step that was thrown away, whatever the pool says.
+The drill holds their files of output open, so it sees a step that was thrown away, whatever the pool says.
 """
 
 import sys
 import time
 from contextlib import ExitStack
+from itertools import pairwise
 from typing import BinaryIO, NamedTuple
 
 import click
@@ -70,7 +71,7 @@ def reboot(pool: LocalPool, client: Client, jobs: list[str], names: list[str], o
         before = {line for spool in spools for line in spool.read().splitlines()}
     wait_until("later steps", lambda: all(_times(_printed(client, job))[-1] > resumed_at for job in jobs))
     kept = [_printed(client, job) for job in jobs]
-    gaps = [max(b - a for a, b in zip(times, times[1:], strict=False)) for times in map(_times, kept)]
+    gaps = [max(b - a for a, b in pairwise(times)) for times in map(_times, kept)]
     return Outcome(len(before), len(before.difference(*kept)), gaps)
 
 
