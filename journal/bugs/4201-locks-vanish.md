@@ -1,6 +1,6 @@
 # 4201: File locks vanished at a restore
 
-State: fixed but for the case under "Left". Some cases are declined, and a lock that might not be kept fails its job aloud.
+State: fixed. Some cases are declined, and a lock that might not be kept fails its job aloud.
 
 Found by independent testing of snapshots. CRIU discards the locks of a descriptor that it has seen in another process, but POSIX locks are each process's own. They are now kept.
 
@@ -63,8 +63,8 @@ So on that refusal the descriptor's owner now lets the job trace it, as it would
 ## One address
 
 A mapping without a descriptor was taken for a fork's copy of any other at its address, even after the kernel had said that it was not. But forked workers have one layout, so their own mappings land at one address too, and a lock lasted too long in silence. The earlier tests had used mappings of unlike sizes.
-An address now decides only if no descriptor is left and an ancestor took the lock. Between other relatives the snapshot is declined.
+Trusting the address only for the taker's descendants left the same bug between a parent and its child. Linux compares open files only through descriptors, or within one address space. So once no descriptor is left, another process's mapping at the same address declines the snapshot.
 
-**Left.** A child's own mapping at its parent's address still passes for a copy. Linux compares open files only through descriptors, or within one address space. Declining would end this, but a job that locks, maps, closes and forks would then never be saved. An expected failure shows it.
+**Cost.** A job that locks, maps, closes and forks is not saved while both have the mapping. Python's `mmap` keeps a descriptor. Failing only when the lock is contested would also fail each true copy, and that costs more than a decline.
 
 Tests: tests/snapshot/test_mapped_locks.py, and "POSIX locks through an inherited descriptor" in tests/snapshot/test_shared_state.py.

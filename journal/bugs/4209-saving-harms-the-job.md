@@ -1,6 +1,6 @@
 # 4209: saving harms the running job
 
-State: fixed but for the case in the last section. "Knocking" and what follows it are today's design. The judging by files' times and by timing, which earlier ones describe, is deleted.
+State: fixed. "Knocking" and what follows it are today's design. The judging by files' times and by timing, which earlier ones describe, is deleted.
 
 **Found by** independent testing of snapshots.
 
@@ -96,10 +96,13 @@ A waiter at a moved FIFO was also parked before the dump, while the job still ra
 
 ## A young wait that is awake
 
-An `open` that begins after the snapshot was asked for is made again by its path, if it is awake when the engine looks. That equals a thread that was slow to call it, unless the program has seen the wait in `/proc`. One that watched `wchan`, replaced the FIFO and kept waking the waiter got the wrong FIFO twice in 25 snapshots. Without the waking, 2,473 waits through 25 snapshots were right. An expected failure shows it.
+An `open` that began after the snapshot was asked for used to be made again by its path, if it was awake when the engine looks. That equals a thread that was slow to call it, unless the program has seen the wait in `/proc`. One that watched `wchan`, replaced the FIFO and kept waking the waiter got the wrong FIFO twice in 25 snapshots. Without the waking, 2,473 waits through 25 snapshots were right.
+
+So the job now goes back whenever the engine interrupts an `open` that it did not spare. Only facts exempt one: the thread has never slept, was stopped already, was waiting in a restored job's trap, or names a read-only mount, where a network's file system may be what it waits for.
+
+**Cost.** In three tight loops over FIFOs, such an interruption came in 2 of 150, 2 of 150 and 1 of 80 snapshots. Those of the first were of new processes, which are exempt. A restored loop of `cat` over plain files had none in 80. The test of a loop of new FIFOs now allows for it.
 
 | Option | Why not |
 |---|---|
-| Send the job back whenever an `open` that was not spared is interrupted | That was 2 of 150 snapshots in each of two tight loops over FIFOs. A restored job's trapped opens of plain files would have to be told apart. |
-| Also exempt a thread that has never slept | It spares new processes only, and so one of those two loops. |
+| Exempt it if no FIFO's name has changed | Not built. Another thread could still miss the waiter, and a moved folder leaves no time on its FIFOs. |
 | Interrupt a running thread only once it has slept, or has computed without sleeping | Not built. It would tell, but CPU time shows only at ticks, so every snapshot would wait for each running thread. A wait that began after that look would still send the job back. |

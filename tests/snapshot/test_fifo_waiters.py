@@ -187,15 +187,22 @@ time.sleep(3); os.open("first", os.O_RDWR); print(os.wait()[1])"""
 
 @pytest.mark.parametrize("pair", ["echo $i >p & cat p", "cat p & echo $i >p"])
 async def test_a_loop_of_new_fifos_is_saved(start, pair):
-    job = await start(
-        f"touch waiting; while [ -e waiting ]; do rm -f p; mkfifo p; i=$((i+1)); {pair}; wait; done"
-    )
+    """A snapshot that falls into an `open` sends it back, as one or two in a hundred do."""
+    loop = f"while [ -e waiting ]; do rm -f p; mkfifo p; i=$((i+1)); {pair}; wait; done"
+    job = await start(f"touch waiting first; while [ -e first ]; do sleep 0.01; done; {loop}")
     assert await job.at_move()
-    for _ in range(10):
-        await job.save()
-    await job.restore(await job.save())
-    await asyncio.sleep(0.2)
-    await job.save()
+    last, sent_back = await job.save(), 0
+    for number in range(12):
+        (job.work / "first").unlink(missing_ok=True)
+        await asyncio.sleep(0.2 if number in (0, 11) else 0)
+        if saved := await job.save():
+            last = saved
+        else:
+            assert "wait to open a FIFO" in (await job.finish()).outcome.detail
+            sent_back += 1
+        if number == 10 or not saved:
+            await job.restore(last)
+    assert sent_back <= 4
     job.go_on()
     lines = (await job.finish()).stdout.split()
     assert lines and lines == [str(each + 1) for each in range(len(lines))]
@@ -241,9 +248,6 @@ os.open("first", os.O_WRONLY | os.O_NONBLOCK); print(os.wait()[1]); time.sleep(2
     assert (await job.finish()).stdout == "0\n"
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="4209: it is taken for an open that has yet to wait"
-)
 async def test_nor_does_one_that_is_always_awake_and_as_young_as_the_snapshot(start):
     """It begins once process 1 has started the engine, which takes a pid."""
     program = f"""{AT_ONCE}os.sched_setaffinity(0, [min(os.sched_getaffinity(0))])
@@ -258,10 +262,16 @@ before = last_pid(); open("waiting", "w").close()
 while last_pid() == before and os.path.exists("waiting"): pass
 os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0))
 print(os.path.samestat(os.fstat(os.open("d/a", 0)), os.stat("first"))); os.wait()"""
-    for _ in range(20):
+    for _ in range(3):
         job = await start(python=program)
         assert await job.at_move()
         with suppress(Declined):
             await job.save()
         job.go_on()
-        assert (await job.finish()).stdout != "False\n"
+        result = await job.finish()
+        assert (result.outcome.cause, result.stdout) in [(Cause.LOST, ""), (Cause.EXITED, "True\n")]
+
+
+async def test_a_stopped_waiter_is_saved(start):
+    script = "kill -STOP $!; sleep 0.2; move; kill -CONT $!; seq 3 >d/a; wait"
+    assert await through_moves(await start(AT_FIFO % "cat d/a" + script)) == "1\n2\n3\n"

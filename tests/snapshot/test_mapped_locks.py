@@ -26,7 +26,6 @@ for kind in (1, 2):
     take(file := os.open('f', 2)); put(a := libc.mmap(None, 2 * P, 3, kind, file, L(P)), b"x"); b = libc.mmap(None, 2 * P, 1, kind, file, L(0)); os.close(file)
     move(); move(); assert drop(a) and is_locked() and drop(b) and not is_locked()
 """,
-    "a child's copy": "at = hold(); worker(); move(); move(); assert drop(at) and is_locked(); join(); assert not is_locked()",
     "only a child's copy": "at = hold(); worker(); drop(at); move(); move(); assert is_locked(); join(); assert not is_locked()",
     "a mapping, after the taker has ended": "file = os.open('f', 2); in_child(lambda: take(file) or 0); at = new(2 * P, 1, file); os.close(file); move(); move(); assert is_locked() and drop(at) and not is_locked()",
     "a mapping, and a descriptor that is closed later": """
@@ -198,15 +197,17 @@ async def test_a_relatives_mapping_at_the_same_address_does_not_hold_it(moved, s
     await moved(PROGRAM + TAKERS["flock"] + TOOLS + AT_ONE_ADDRESS + program + end)
 
 
-async def test_whether_a_siblings_does_is_not_guessed(start):
-    program = "worker(lambda: place(os.open('f', 2))); worker(lambda: (take(file := os.open('f', 2)), place(file))); move()"
-    job = await start(python=PROGRAM + TAKERS["flock"] + TOOLS + AT_ONE_ADDRESS + program)
+ALIKE = {
+    "a sibling's": "worker(lambda: place(os.open('f', 2))); worker(lambda: (take(file := os.open('f', 2)), place(file)))",
+    "a child's own": "worker(lambda: place(os.open('f', 2))); take(file := os.open('f', 2)); place(file)",
+    "a child's copy": "hold(); worker()",
+}
+
+
+@pytest.mark.parametrize("taker", TAKERS)
+@pytest.mark.parametrize("case", ALIKE)
+async def test_once_the_descriptor_is_closed_an_address_decides_nothing(start, case, taker):
+    job = await start(python=f"{PROGRAM}{TAKERS[taker]}{TOOLS}{AT_ONE_ADDRESS}{ALIKE[case]}; move()")
     assert await job.at_move()
     with pytest.raises(Declined, match="One of several mappings"):
         await job.save()
-
-
-@pytest.mark.xfail(strict=True, reason="4201: it is taken for a fork's copy")
-async def test_nor_does_a_childs_own_once_the_descriptor_is_closed(moved):
-    program = "worker(lambda: place(os.open('f', 2))); take(file := os.open('f', 2)); place(file); move(); assert drop(2**40) and not is_locked(); join()"
-    await moved(PROGRAM + TAKERS["flock"] + TOOLS + AT_ONE_ADDRESS + program)

@@ -1,5 +1,6 @@
 """The shim's structures. Snapshots hold its code and its records, so none may change."""
 
+import os
 from struct import Struct
 
 TYPE_CHECKING = False  # importing `typing` would slow every start
@@ -13,6 +14,7 @@ LOW_CODE = 0x40_0000_0000  # or here, if the job had reserved that place before 
 # Each copy has jumps here, since a process keeps the one that it got from an earlier release.
 WAYS_IN = {"from_trap": 16, "from_restore": 24, "from_start": 32}
 ENGINE_COOKIE = 0x7D1E_C00C_1E5A_FE55  # a sixth argument that is never trapped. Also in edits/identity.toml.
+NOT_PLAIN_READING = os.O_ACCMODE | os.O_CREAT | os.O_DIRECTORY | os.O_PATH  # also in engine/diverter.c
 PAGE = 4096
 TICK = 10**7  # nanoseconds, in which /proc counts
 END = 2**63 - 1  # the position after a listing's last name

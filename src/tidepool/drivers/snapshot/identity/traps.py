@@ -13,7 +13,7 @@ from tidepool.drivers.sandbox.init import seccomp
 from tidepool.drivers.sandbox.init.exits import Exits
 from tidepool.drivers.sandbox.init.seccomp import ALLOW, ARGUMENTS, IF_ANY_BIT, IF_EQUAL, LOAD, NOTIFY, step
 from tidepool.drivers.snapshot.identity.exposed import Exposed
-from tidepool.drivers.snapshot.identity.layout import CODE_SIZE, ENGINE_COOKIE, WAYS_IN
+from tidepool.drivers.snapshot.identity.layout import CODE_SIZE, ENGINE_COOKIE, NOT_PLAIN_READING, WAYS_IN
 from tidepool.drivers.snapshot.identity.places import Places
 from tidepool.drivers.snapshot.identity.shim import Shim
 from tidepool.drivers.snapshot.identity.worker import Worker
@@ -38,7 +38,6 @@ _FAR = 1 << 41  # as a rule, only a folder has such positions. Also in engine/sh
 # These are also in engine/diverter.c.
 _CALLER = struct.Struct("q24s")
 _HELD, _SERVED, _AFTER_A_CALL_OFF = 1, 2, 4
-_NOT_PLAIN_READING = os.O_ACCMODE | os.O_CREAT | os.O_DIRECTORY | os.O_PATH
 # These two are also in engine/edits/identity.toml.
 _ENGINE = 0x6F00_0000  # where it is linked
 _RESTORED = 0x7D1E  # a signal's number, by which it tells that a process's memory is back
@@ -67,7 +66,7 @@ def _passes_from(start: int, size: int) -> bytes:
 def _rules(place: int, shifts_raw_clock: bool) -> dict[int, bytes]:
     """`is_ours` in engine/shim/entry.c says the same."""
     is_cpu_clock = step(IF_ANY_BIT, 1 << 31, 3) + step(IF_EQUAL, 2, 2) + step(IF_EQUAL, 3, 1)
-    only_reads = step(IF_ANY_BIT, _NOT_PLAIN_READING, 0, 1) + ALLOW
+    only_reads = step(IF_ANY_BIT, NOT_PLAIN_READING, 0, 1) + ALLOW
     is_far = step(LOAD, ARGUMENTS + 12) + step(IF_ANY_BIT, -(_FAR >> 32) % 2**32, 5)
     is_absolute = _argument(2) + step(IF_EQUAL, 0, 1) + ALLOW
     is_raw_clock = step(IF_EQUAL, time.CLOCK_MONOTONIC_RAW, 4) * shifts_raw_clock

@@ -299,7 +299,10 @@ def _open_files(
         for lock, file in zip(taken, closed):  # noqa: B905
             file[0].append(lock)  # several are all shared, and so alike
         files += closed
-    rest = _hand_down(job, files, rest)
+    # A fork's copy has the same open file. But relatives also tend to put their own mappings at one address.
+    locked = {_origin(mapping) for file in files if not file[2] for _, mapping in file[1]}
+    if any(_origin(mapping) in locked for _, mapping in rest):
+        raise _cannot_tell(views)
     if not is_own and unclaimed and not any(lock[1] for lock in unclaimed):
         # An OFD lock here may be another job's. But none can ask to write, so a reader's hinders no job.
         files += [([], rest, [])] * bool(rest)
@@ -307,9 +310,8 @@ def _open_files(
             file[0].extend({lock for lock in unclaimed if lock[2] == fcntl.F_RDLCK})
     elif unclaimed:
         closed = [file for file in files if not file[2]] + [([], rest, [])] * bool(rest)
-        kinds = {frozenset(_origin(its) for owner, its in rest if owner is process) for process, _ in rest}
         has_several = any(len(its) > 1 for its in by_process.values())
-        if has_several or len(closed) != 1 or (kinds and not frozenset.intersection(*kinds)):
+        if has_several or len(closed) != 1 or len({process.pid for process, _ in rest}) > 1:
             raise _cannot_tell(views)
         closed[0][0].extend(unclaimed)
         files += closed * bool(rest)
@@ -322,25 +324,3 @@ def _cannot_tell(views: "list[View]") -> Exception:
 
 def _origin(mapping: Mapping) -> int:
     return mapping.start - mapping.offset
-
-
-def _hand_down(job: Job, files: "list[OpenFile]", views: "list[View]") -> "list[View]":
-    """A fork's copy of a mapping has the same open file. Returns the views that are no such copies.
-
-    Relatives also tend to put mappings of their own at one address. So that decides nothing where the kernel
-    can be asked through a descriptor, or where no ancestor has the mapping.
-    """
-    parents = {each.pid: int(each.status["PPid"]) for each in job.processes}
-    known: dict[int, dict[int, OpenFile]] = {}
-    for file in (file for file in files if not file[2]):
-        for process, mapping in file[1]:
-            known.setdefault(_origin(mapping), {})[process.pid] = file
-    for process, mapping in views:
-        if alike := known.get(_origin(mapping)):
-            pid = process.pid
-            while pid in parents and pid not in alike:
-                pid = parents[pid]
-            if pid not in alike:
-                raise _cannot_tell(views)
-            alike[pid][1].append((process, mapping))
-    return [view for view in views if _origin(view[1]) not in known]

@@ -30,6 +30,7 @@ class Snapshots:
         self._criu, self._parts, self._output = Criu(), parts, output
         self.image, self.fork = self._criu.image, self._criu.fork
         self._records: dict[str, Any] = {}
+        self._is_restored = False
 
     def take(self, hold: "Callable[[Job], None]") -> None:
         """`hold` is called when the image is complete, and the job stays frozen until it returns."""
@@ -52,7 +53,7 @@ class Snapshots:
             write(f"{job.image}/{HOST_NAME}", os.uname().nodename)
             hold(job)
 
-        waiters = StirredWaiters()
+        waiters = StirredWaiters(self._is_restored)
         try:
             for part in self._parts:
                 part.anticipate(self._criu.image)
@@ -79,7 +80,7 @@ class Snapshots:
         return [each for part in self._parts for each in part.watchers(self._records["parts"].get(part.name))]
 
     def restore(self, under_filter: "Callable[[Callable[[], int]], int]", rehearses: bool) -> None:
-        self._criu.under_filter = under_filter
+        self._criu.under_filter, self._is_restored = under_filter, True
         records, self._records = self._records, {}
 
         def restoring(job: Job) -> None:

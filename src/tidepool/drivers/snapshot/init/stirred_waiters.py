@@ -8,42 +8,56 @@ import os
 import struct
 
 from tidepool.drivers.sandbox.init import supervision
-from tidepool.drivers.sandbox.init.procfs import live_pids, read_proc, status_of
+from tidepool.drivers.sandbox.init.procfs import live_pids, status_of
+from tidepool.drivers.snapshot.identity.layout import (
+    CODE,
+    CODE_SIZE,
+    ENGINE_COOKIE,
+    LOW_CODE,
+    NOT_PLAIN_READING,
+)
 from tidepool.drivers.snapshot.init.job import Job
 from tidepool.drivers.snapshot.init.part import Decline
 from tidepool.drivers.snapshot.layout import CALLS, OPENS
 
-_THREAD_RESULT_AND_CALL = struct.Struct("q104xq32xi92x")  # of a record in that file
-_INTERRUPTED = -512
+_RECORD = struct.Struct("q24x27q")  # in that file: a thread, and its registers
+_SIXTH_ARGUMENT, _RESULT, _ARGUMENTS, _CALL, _NEXT_INSTRUCTION = 8, 10, (14, 13, 12), 15, 16
+_INTERRUPTED, _AT_FDCWD, _LONGEST_PATH = -512, -100, 4096
+_TRAPPED = (2, 257)  # see identity/traps.py
 
 
 class StirredWaiters:
-    """For one snapshot, and made while the job still runs."""
+    """For one snapshot."""
 
-    def __init__(self) -> None:
-        self._suspects = {thread: _io_of(thread) for thread in _threads() if _may_be_opening(thread)}
+    def __init__(self, is_restored: bool) -> None:
+        self._is_restored, self._has_judged, self._spared = is_restored, False, set[str]()
 
     def identify(self, job: Job) -> None:
         """Lets the agent find the FIFOs of the threads that the engine has spared."""
-        for thread in _threads():
-            if not status_of(thread, b"State").startswith("t"):
-                self._suspects.pop(thread, None)
+        self._spared = {each for each in _threads() if not status_of(each, b"State").startswith("t")}
         supervision.report("waiters")
         if os.read(0, 64) != b"go":
             raise Decline("A process is waiting to open a FIFO.")
 
     def judge(self, image: str) -> None:
-        """One that has read or written since the snapshot was asked for has only just made its call."""
-        suspects, self._suspects = self._suspects, {}
+        if self._has_judged:
+            return
+        self._has_judged = True
         try:
             with open(f"{image}/{CALLS}", "rb") as file:
                 records = file.read()
         except FileNotFoundError:
             return
-        whole = len(records) - len(records) % _THREAD_RESULT_AND_CALL.size
-        for thread, result, call in _THREAD_RESULT_AND_CALL.iter_unpack(records[:whole]):
-            if call in OPENS and result == _INTERRUPTED and suspects.get(str(thread)) == _io_of(str(thread)):
+        for thread, *registers in _RECORD.iter_unpack(records[: len(records) - len(records) % _RECORD.size]):
+            is_cut = _as_int(registers[_CALL]) in OPENS and registers[_RESULT] == _INTERRUPTED
+            if is_cut and self._may_have_waited(image, str(thread), registers):
                 supervision.end("disturbed a snapshot may have ended a wait to open a FIFO")
+
+    def _may_have_waited(self, image: str, thread: str, registers: "list[int]") -> bool:
+        """The engine's stop counts as a sleep."""
+        if thread in self._spared or _sleeps(thread) <= 1 or _was_stopped(image, thread):
+            return False
+        return not (self._is_restored and _was_trapped(registers)) and not _is_read_only(thread, registers)
 
 
 def _threads() -> "list[str]":
@@ -56,12 +70,42 @@ def _threads() -> "list[str]":
     return found
 
 
-def _may_be_opening(thread: str) -> bool:
-    call = read_proc(thread, "syscall").partition(b" ")[0]
-    is_open = call.isdigit() and int(call) in OPENS and b"seccomp" not in read_proc(thread, "wchan")
-    return is_open or call.startswith(b"running")
+def _sleeps(thread: str) -> int:
+    return int(status_of(thread, b"voluntary_ctxt_switches") or 0)
 
 
-def _io_of(thread: str) -> bytes:
-    """How many reads and writes it has made."""
-    return b"".join(read_proc(thread, f"task/{thread}/io").splitlines()[2:4])
+def _was_stopped(image: str, thread: str) -> bool:
+    """Linux itself then looks the path up again. See `note_stop` in engine/edits/calls.h."""
+    process = status_of(thread, b"Tgid")
+    return any(os.path.exists(f"{image}/{kind}-stop-{process}") for kind in ("heard", "signalled"))
+
+
+def _as_int(register: int) -> int:
+    return (register + 2**31) % 2**32 - 2**31
+
+
+def _was_trapped(registers: "list[int]") -> bool:
+    """Then it waited for process 1, and had yet to look its path up."""
+    call, address = _as_int(registers[_CALL]), registers[_NEXT_INSTRUCTION]
+    passes = address - address % CODE_SIZE in (CODE, LOW_CODE) or registers[_SIXTH_ARGUMENT] == ENGINE_COOKIE
+    return call in _TRAPPED and not passes and not registers[_ARGUMENTS[OPENS[call] + 1]] & NOT_PLAIN_READING
+
+
+def _is_read_only(thread: str, registers: "list[int]") -> bool:
+    """A network's file system can be interrupted too. The job can change no name there."""
+    place = OPENS[_as_int(registers[_CALL])]
+    folder = _as_int(registers[_ARGUMENTS[0]]) if place else _AT_FDCWD
+    try:
+        with open(f"/proc/{thread}/mem", "rb", buffering=0) as memory:
+            text = os.pread(memory.fileno(), _LONGEST_PATH, registers[_ARGUMENTS[place]])
+        if not (path := os.fsdecode(text.partition(b"\0")[0])).startswith("/"):
+            path = (
+                os.readlink(f"/proc/{thread}/{'cwd' if folder == _AT_FDCWD else f'fd/{folder}'}") + "/" + path
+            )
+        if path.startswith(("/dev/", "/proc/")):  # which may lead through its descriptors
+            return False
+        while not os.path.exists(path):
+            path = os.path.dirname(path)
+        return bool(os.statvfs(path).f_flag & os.ST_RDONLY)
+    except OSError:
+        return False
