@@ -28,6 +28,7 @@ from drills.chaos.trial import Result, run_seed
 @click.option("--restricted", is_flag=True, help="Most jobs are bound to some of the campuses.")
 @click.option("--ill-timed", is_flag=True, help="Also hold up orders, and stop jobs in outages and moves.")
 @click.option("--reboots", is_flag=True, help="Also reboot hosts in good order, some in erased labs.")
+@click.option("--sharing", is_flag=True, help="Displaced jobs share hosts, and jobs grow in memory.")
 def main(
     seeds: str,
     jobs: int,
@@ -44,6 +45,7 @@ def main(
     restricted: bool,
     ill_timed: bool,
     reboots: bool,
+    sharing: bool,
 ) -> None:
     """Run the product's cores under seeded faults. Exits 1 if any seed breaks a promise."""
     if not (bounds := re.fullmatch(r"(\d+)(?:-(\d+))?", seeds)) or int(bounds[2] or bounds[1]) < int(
@@ -65,6 +67,7 @@ def main(
         restricted=restricted,
         ill_timed=ill_timed,
         reboots=reboots,
+        sharing=sharing,
     )
     if trace:
         results = [_report(run(seed, click.echo)) for seed in chosen]

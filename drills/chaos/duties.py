@@ -95,7 +95,16 @@ class Duties:
     def _may_stay(self, run: Run, hosts: list[Machine]) -> bool:
         """A job's time to leave a closing lab is at the latest when three tenths of the notice are left."""
         notice = self._world.layout.tuning.evacuate_seconds
+        if self._crowds_its_host(run):
+            return False
         return any(run.machine is each for each in hosts) and self._closes_in(run.machine.node) > 0.3 * notice
+
+    def _crowds_its_host(self, run: Run) -> bool:
+        """It is the latest of those that share the host's cores."""
+        agent = self._world.machines[run.machine.node].agent
+        if agent is None or self._world.oracle.speed_on(run.machine) == 1:
+            return False
+        return run is [each.run for each in agent.workers.values() if each.run.is_executing][-1]
 
     def _is_closing(self, node: str) -> bool:
         return self._closes_in(node) < self._world.layout.tuning.closing_seconds

@@ -42,10 +42,12 @@ class Desktop:
     daily_writes: int | None = None
     platform: Platform = PLATFORM
     engine: Engine = Engine.PROVEN
+    slot_memory: int = SLOT.memory
+    jobs_a_core: int = 0  # as a host of 0.5.1
 
     @property
     def offer(self) -> Offer:
-        total = Resources(self.slots * SLOT.memory, self.slots * SLOT.disk + self.spare_disk, self.slots)
+        total = Resources(self.slots * self.slot_memory, self.slots * SLOT.disk + self.spare_disk, self.slots)
         return Offer(
             self.slots,
             total,
@@ -53,6 +55,7 @@ class Desktop:
             self.labels,
             network_rate=self.network_rate,
             daily_writes=self.daily_writes,
+            jobs_a_core=self.jobs_a_core,
             features=_FEATURES[self.engine],
             platform=self.platform if self.engine is Engine.PROVEN else None,
         )

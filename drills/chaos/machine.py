@@ -35,6 +35,7 @@ class Machine(Hardware):
             self._befall("its agent ended")
             for worker in agent.workers.values():
                 worker.run.mishap, worker.run.is_executing = "its agent ended", False
+                worker.run.has_place = False
             agent.jobs.kill()
             agent.process.kill(silently=silently)
 

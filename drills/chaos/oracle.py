@@ -14,7 +14,7 @@ from drills.chaos.hardware import Hardware
 from drills.chaos.layout import Desktop, Engine
 from drills.chaos.lineage import Lineage
 from drills.chaos.program import Lines, State, digest_of
-from drills.chaos.run import Run
+from drills.chaos.run import MARGIN_BYTES, Run
 from drills.chaos.stage import Stage
 from drills.chaos.verdict import require
 from tidepool.broker.core import Batch
@@ -53,6 +53,7 @@ class Oracle:
         self.changes_of_state: Counter[str] = Counter()  # by user
         self.lineage = Lineage(world, self.records, self._require)
         self._world = world
+        self._on: defaultdict[Hardware, list[Run]] = defaultdict(list)
         self._labels: dict[JobId, set[str]] = {}
         self._changed_at: dict[JobId, float] = {}
         self._state_since: defaultdict[JobId, float] = defaultdict(float)
@@ -184,6 +185,48 @@ class Oracle:
         self._require(
             suits, "placement", f"{run.job} was given to {run.machine.node}, which does not suit it"
         )
+        self._check_sharing(run, order.record)
+
+    def speed_on(self, machine: Hardware) -> float:
+        """Of its jobs, which share its cores evenly."""
+        if machine.desktop.jobs_a_core < 2:
+            return 1.0
+        cores = sum(
+            self.orders[run.ticket].record.needs.cores for run in self._placed(machine) if run.is_executing
+        )
+        return machine.desktop.slots / max(cores, machine.desktop.slots)
+
+    def _placed(self, machine: Hardware) -> list[Run]:
+        self._on[machine] = runs = [run for run in self._on[machine] if run.has_place]
+        return runs
+
+    def _check_sharing(self, run: Run, record: JobRecord) -> None:
+        """Only a job that has run before may come to a host that has no room of its own for it."""
+        if not run.machine.desktop.jobs_a_core or (record.saved and record.saved.end):
+            return
+        self._on[run.machine].append(run)
+        run.has_place, lent = True, run.machine.desktop.offer.total
+        needs = [self.orders[each.ticket].record.needs for each in self._placed(run.machine)]
+        run.is_guest = sum(each.memory for each in needs) > lent.memory
+        cores = sum(each.cores for each in needs)
+        if run.is_guest or cores > lent.cores:
+            self._world.note(f"a job came to share {'memory' if run.is_guest else 'cores'}")
+            self._require(record.last_epoch, "sharing", f"{run.job} is new, and has no slot of its own")
+            is_bounded = cores <= lent.cores * run.machine.desktop.jobs_a_core
+            require(is_bounded, "sharing", f"{run.machine.node} shares its cores too thinly")
+
+    def _must_make_way(self, run: Run) -> bool:
+        """It came as a guest, and its host's jobs have since come near to using all that is lent."""
+        return run.is_guest and run.was_crowded_out
+
+    def memory_grew(self, machine: Hardware) -> None:
+        def claim(run: Run) -> int:
+            asked = self.orders[run.ticket].record.needs.memory
+            return min(asked, run.memory + MARGIN_BYTES) if run.memory else asked
+
+        placed = self._placed(machine)
+        for run in placed if sum(map(claim, placed)) > machine.desktop.offer.total.memory else ():
+            run.was_crowded_out = True
 
     def starting(self, run: Run, executing: int) -> None:
         """`executing` counts the instances on its host, itself included."""
@@ -203,7 +246,8 @@ class Oracle:
             self._world.note(f"a snapshot was restored on {'its own' if is_own else 'another'} platform")
             suits = machine.desktop.can_resume(taken_on)
             self._require(suits, "platform", f"{job} started on {machine.node}, which cannot resume it")
-        require(executing <= machine.desktop.slots, "slots", f"{machine.node} runs more than it offers")
+        most = machine.desktop.slots * max(machine.desktop.jobs_a_core, 1)
+        require(executing <= most, "slots", f"{machine.node} runs more than it offers")
 
     def uploading(self, run: Run, epoch: int) -> None:
         self._require((run.job, epoch) in self._runners, "rule 6", f"a trial of {run.job} shows its work")
@@ -243,9 +287,11 @@ class Oracle:
 
     def removing(self, run: Run) -> None:
         runner = self.records[run.job].runner
+        if self._must_make_way(run):
+            self._world.note("a guest gave back the memory that it shared")
         if (
             run.is_executing
-            and not (run.mishap or run.machine.is_revoked)
+            and not (run.mishap or run.machine.is_revoked or self._must_make_way(run))
             and runner
             and runner.ticket == run.ticket
         ):

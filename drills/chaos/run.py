@@ -8,6 +8,8 @@ from drills.chaos.program import Lines, Program
 from tidepool.model.job import Checkpoint, Outcome
 from tidepool.model.platforms import Platform
 
+MARGIN_BYTES = 269 << 20  # that an agent keeps for a job beyond what it uses
+
 
 @dataclass(eq=False)
 class Run:
@@ -25,6 +27,10 @@ class Run:
     fate: Outcome | None = None  # how its command really ended
     mishap: str = ""  # what happened to it from outside
     platform: Platform | None = None  # its host's at its start, if it is saved as snapshots
+    memory: int = 0  # that it uses
+    has_place: bool = False  # on a host that shares, from its preparation until it stops
+    is_guest: bool = False  # it came when its memory was promised to others
+    was_crowded_out: bool = False  # and they came to need it
     met_a_broken_host: bool = False
     captured_ahead: int = 0  # the number of its one capture out of turn, unless that has failed
     lacks_disk_until: float = -inf  # for its snapshots. It is infinite from a failure until the next success.

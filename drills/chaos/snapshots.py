@@ -81,8 +81,9 @@ class SnapshotFaults:
                     campus, bound = allowed[-1], world.oracle.bound_to(record)
                     platform = bound if bound and bound.os else PLATFORM
                     name, lab = world.new_id(f"{campus}-added"), f"{campus}-new"
+                    added = Desktop(name, campus, lab, slots=3, labels=("gpu",), platform=platform)
                     await self._faults._enrol(
-                        Desktop(name, campus, lab, slots=3, labels=("gpu",), platform=platform)
+                        replace(added, slot_memory=world.layout.desktops[0].slot_memory)
                     )
                     await sleep(2.0)
             await sleep(10.0)

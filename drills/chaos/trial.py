@@ -14,11 +14,12 @@ from drills.chaos.damage import Damage, with_a_large_lab
 from drills.chaos.duties import SOON_SECONDS, Duties, could_have_ended
 from drills.chaos.faults import Faults
 from drills.chaos.ill_timed import hold_up_surplus_orders, stop_a_job_at_a_bad_time
-from drills.chaos.layout import random_layout
+from drills.chaos.layout import SLOT, random_layout
 from drills.chaos.network_faults import network_faults, raise_barriers
 from drills.chaos.planned_stops import plan_stops
 from drills.chaos.reboots import reboot_faults, with_erased_labs
 from drills.chaos.restricted import cancel_homeless, restrict
+from drills.chaos.sharing import using_memory, watch_memory, with_sharing_hosts
 from drills.chaos.snapshots import SnapshotFaults, with_unlike_hosts
 from drills.chaos.upkeep import Upkeep
 from drills.chaos.usage import Usage
@@ -62,6 +63,7 @@ def run_seed(
     restricted: bool = False,
     ill_timed: bool = False,
     reboots: bool = False,
+    sharing: bool = False,
 ) -> Result:
     """Of every ten seeds, two fail only servers, and one brings back an old ledger.
 
@@ -76,6 +78,8 @@ def run_seed(
         layout = with_unlike_hosts(layout, random)
     if reboots:
         only_servers, layout = False, with_erased_labs(layout, random)
+    if sharing:
+        layout = with_sharing_hosts(layout, random)
     if dear_writes:
         force_setattr(layout.tuning, "dear_seconds_a_gigabyte", -1.0)
     world = World(with_a_large_lab(layout) if damage and seed % 10 > 6 else layout, seed, trace)
@@ -126,6 +130,9 @@ def _run(
 ) -> None:
     if mix is Crowd:
         users.new_spec = demanding_spec
+    if any(each.slot_memory > SLOT.memory for each in world.layout.desktops):
+        users.new_spec = using_memory(users.new_spec)
+        world.clients.spawn(watch_memory, world)
     if restricted:
         restrict(users, Random(f"campuses {random.getstate()}"))
     faults, usage = mix(world, Random(random.random())), Usage(world)

@@ -6,7 +6,7 @@ from drills.chaos.verdict import require
 from drills.chaos.world import World
 from tidepool.broker.core.accounts.usage import FRESH_SECONDS
 from tidepool.broker.core.schema import Account
-from tidepool.model.job import JobState
+from tidepool.model.job import JobRecord, JobState
 
 STEP_SECONDS = 1.0
 STORED_WITHIN_SECONDS = 5.0  # what a leader may take with it
@@ -49,8 +49,13 @@ class Usage:
                     before, since = self._since.get(record.id, (None, now))
                     watched[record.id] = (leader, since if before is leader else now)
                     if now - watched[record.id][1] > STORED_WITHIN_SECONDS + 2 * STEP_SECONDS:
-                        self._least[record.user] += STEP_SECONDS
+                        self._least[record.user] += STEP_SECONDS * self._least_share(record)
             self._since = watched
+
+    def _least_share(self, record: JobRecord) -> float:
+        """A job that shares cores pays for its part of them."""
+        assert record.runner is not None
+        return 1 / max(self._world.oracle.runs[record.runner.ticket].machine.desktop.jobs_a_core, 1)
 
     def _served(self) -> set[str]:
         leader = self._world.leader

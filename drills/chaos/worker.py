@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from drills.chaos.process import Reply, Task, sleep
 from drills.chaos.program import LINE_BYTES, Lines, Program, State, digest_of
-from drills.chaos.run import Run
+from drills.chaos.run import MARGIN_BYTES, Run
 from drills.chaos.shell import Shell
 from drills.chaos.vault import SIGNER, head_after
 from tidepool.broker.vault.questions import ListResults, ReadInputs, WriteForJob
@@ -20,7 +20,17 @@ from tidepool.host.parking import Note
 from tidepool.host.servers.retry import RETRY_SECONDS
 from tidepool.model.errors import TidepoolError
 from tidepool.model.ids import JobId
-from tidepool.model.job import Cause, Checkpoint, Ending, Outcome, Output, Proposal, SegmentReceipt, beyond
+from tidepool.model.job import (
+    Cause,
+    Checkpoint,
+    Ending,
+    Outcome,
+    Output,
+    Proposal,
+    ResourceUse,
+    SegmentReceipt,
+    beyond,
+)
 from tidepool.model.limits import MAX_PAGE
 from tidepool.model.platforms import ANYWHERE
 from tidepool.model.reasons import LENT_ROOM
@@ -129,7 +139,7 @@ class Worker:
             self._agent.process.after(PAUSE_SECONDS + turn, answer)
 
     def _halt(self) -> None:
-        self.run.is_executing = False
+        self.run.is_executing = self.run.has_place = False
         if self._command:
             self._command.cancelled = True
 
@@ -196,7 +206,8 @@ class Worker:
         self._is_up = True
         self._answer_soon()
         while len(run.lines) < program.steps or (program.lingers and self._world.jobs_linger):
-            await sleep(program.step_seconds)
+            self._use_memory(program.uses[2 * len(run.lines) > program.steps])
+            await sleep(program.step_seconds / self._world.oracle.speed_on(agent.machine))
             while self._stands:
                 await sleep(program.step_seconds)
             run.lines += (f"{run.ticket}:{len(run.lines)}",)
@@ -211,6 +222,13 @@ class Worker:
                 agent.process.run(agent.tell, events.SafePoint(*self._names))
                 await self._may_go_on
         return self._exit(Outcome(Cause.EXITED, 0))
+
+    def _use_memory(self, size: int) -> None:
+        if size > self.run.memory:
+            self.run.memory = size
+            self._world.oracle.memory_grew(self.run.machine)
+            unused = max(self._order.record.needs.memory - size - MARGIN_BYTES, 0)
+            self._agent.process.run(self._agent.tell, events.MemoryUnused(*self._names, unused))
 
     async def _save(self, order: effects.Capture, lines: Lines) -> None:
         agent, run = self._agent, self.run
@@ -253,6 +271,7 @@ class Worker:
             order.end,
             base=order.draft or order.base,
             platform=platform,
+            use=ResourceUse(run.memory) if run.memory else None,
         )
         if order.parks:
             return await self._park(order, Note(proposal, self._uploaded, order.follows), state, unsent)

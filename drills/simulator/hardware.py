@@ -5,6 +5,8 @@ from drills.simulator.clock import Clock
 from drills.simulator.costs import GB, Costs
 from drills.simulator.runs import Run
 
+SLICE_SECONDS = 5.0  # for which jobs that share cores are slowed at a time
+
 
 class Hardware:
     def __init__(
@@ -19,6 +21,21 @@ class Hardware:
         self._costs = costs
         self._clock = clock
         self._disk_free_at = 0.0
+        self._is_sharing = False
+
+    def share_cores(self, lent: int) -> None:
+        """Call when a job starts. Jobs that ask for more than is lent all slow down alike."""
+        if not self._is_sharing:
+            self._slice(lent)
+
+    def _slice(self, lent: int) -> None:
+        working = self._working()
+        wanted = _cores_of(working)
+        self._is_sharing = _cores_of(list(self.runs.values())) > lent
+        for run in working if wanted > lent else ():
+            run.hold_up(Part.SHARED, SLICE_SECONDS * (1 - lent / wanted), self._clock.now)
+        if self._is_sharing:
+            self._clock.after(SLICE_SECONDS, self._slice, lent)
 
     def compute(self, seconds: float) -> None:
         """The agent comes before its jobs, so those that fill every core lose what it takes."""
@@ -41,7 +58,7 @@ class Hardware:
         others = [run for run in self._working() if run is not paused]
         threads = self._costs.capture_threads
         busy = _cores_of(others)
-        taken = min(busy, busy + threads - self._cores)
+        taken = min(busy, threads, busy + threads - self._cores)
         for run in others if taken > 0 else ():
             run.hold_up(Part.CPU, seconds / threads * taken / busy, self._clock.now)
 

@@ -20,7 +20,7 @@ BANDS = {  # from the bottom up
     "host paused, or not yet missed": ("#56b4e9", [Part.HOST_PAUSED, Part.DETECTION]),
     "fetching, preparing, start and end": ("#009e73", [Part.FETCHING, Part.PREPARING, Part.ENDS]),
     "redone work": ("#e69f00", [Part.REDONE]),
-    "waiting for a slot": ("#cc79a7", [Part.SLOT]),
+    "waiting for a slot": ("#cc79a7", [Part.SLOT, Part.SHARED]),
     "stranded": ("#b2182b", [Part.STRANDED]),
 }
 LINES: dict[str, tuple[str, str, str, Callable[[list[float]], float]]] = {

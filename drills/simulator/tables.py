@@ -19,6 +19,7 @@ CAUSES = {
     "Own": [Part.OWN],
     "Pause": [Part.PAUSES],
     "CPU": [Part.CPU],
+    "Shared": [Part.SHARED],
     "Disk": [Part.DISK],
     "Redone": [Part.REDONE],
     "Restore": [Part.DETECTION, Part.RESCUE, Part.FETCHING, Part.PREPARING],

@@ -105,6 +105,7 @@ class Launch:
     # Asked on any thread when it has passed its memory or disk. If so, it runs on, and the agent sees to it.
     is_spared: Callable[[Outcome], bool] = lambda outcome: False
     lent_memory: int = 0  # by the whole host. A cgroup lets it borrow from that, so that it can be spared.
+    is_guest: bool = False  # its limit adds nothing to what the host's jobs may take together
     gives_way: bool = True  # it runs at the lowest priority, as a guest on someone's machine must
     may_print: Callable[[], bool] = lambda: True  # asked on any thread. If not, its pipes fill and it waits.
     on_last_work: Callable[[], object] = int  # the command has ended, or what it left has worked since

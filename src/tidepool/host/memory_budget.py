@@ -148,8 +148,10 @@ class MemoryBudget:
             self._alert(EXPECTED_SECONDS)
 
     @contextmanager
-    def borrowing_from(self, ticket: Ticket, launch: Launch) -> Iterator[None]:
-        self._lenders[ticket] = _Lender(launch)
+    def borrowing_from(self, ticket: Ticket, launch: Launch, peak: int = 0, lends: int = 0) -> Iterator[None]:
+        """`peak` and `lends` are what the core expects of a job that has run elsewhere."""
+        self._lenders[ticket] = _Lender(launch, peak, lends)
+        self._alert(0)
         try:
             yield
         finally:

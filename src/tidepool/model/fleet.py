@@ -132,6 +132,8 @@ class Offer(Struct, frozen=True):
     version: str = ""  # of its agent; empty in a row that 0.4.0 stored
     can_inspect: bool = False  # it and its controller both know `Inspect`
     is_diskless: bool = False  # its folder is in memory, so its copies never count as saved
+    # For displaced jobs: see sharing.py. With 1 they share only memory, and with 0 nothing.
+    jobs_a_core: int = 0
 
     @property
     def snapshot_platform(self) -> Platform | None:
@@ -161,7 +163,7 @@ class Offer(Struct, frozen=True):
 
 
 class Room(Struct, frozen=True):
-    """What is left of an offer. Instances and copies share the disk."""
+    """What is left of an offer. Instances and copies share the disk. Shared memory or cores are below 0."""
 
     slots: int
     free: Resources
@@ -210,6 +212,7 @@ class HostInfo(Struct, frozen=True):
     enrolment: int = 0  # see `Member`. The broker fills it in.
     reason_code: str = ""  # see `HostReason`
     back_in: float = 0.0  # as in `Vitals`, if it will come back with its disk
+    core_share: float = 1.0  # see `Vitals`
 
 
 class Peer(Struct, frozen=True):

@@ -62,6 +62,8 @@ class InstanceReport(Struct, frozen=True):
     is_restoring: bool = False  # its processes are still being made from a snapshot
     stopped_seconds: float = 0.0  # since `ran_seconds` came to a stand
     cramped_captures: int = 0  # snapshots that found no room
+    shared_seconds: float = 0.0  # see `ResourceUse`
+    is_extra: bool = False  # it shares cores, and is one of the latecomers that should move
     awaited: str = ""  # names the processes that have outlived its command
     grown: Resources | None = None  # what its host has raised its limits to, until its record has that
     stays_stopped: bool = False  # for its last save, at a limit or a reclaim
@@ -115,6 +117,7 @@ class Vitals(Message, frozen=True):
     is_leaving: bool = False  # its agent is stopping, and heeds `Stay`
     reboots: bool = False  # it is leaving because its machine does
     back_in: float = 0.0  # seconds from its leaving; 0 if it does not expect to be back
+    core_share: float = 1.0  # of the cores that its running jobs asked for, while they share them
 
 
 class Hello(Message, frozen=True):
@@ -236,6 +239,7 @@ class Prepare(Message, frozen=True):
     lone_rate: int = 0  # its slot's part of its lab's budget, for uploads that no controller paces
     rendezvous: Rendezvous | None = None  # with the first of `nearby`
     borrowed_disk: int = 0  # of its `disk`, which copies take. It is stopped if it comes to need that.
+    may_share: bool = False  # it has lost its host, and need not have a slot of its own: see sharing.py
 
 
 class Stocked(Message, frozen=True):

@@ -205,6 +205,7 @@ class ResourceUse(Struct, frozen=True, array_like=True):
     peak_disk: int = 0
     cpu_seconds: float = 0.0  # without work that was lost with a host
     saving_seconds: float = 0.0  # as `SaveCost.so_far`, with what the latest save cost after its capture
+    shared_seconds: float = 0.0  # of its run time, lost by sharing cores. Its time limit leaves them out.
 
     def joined(self, other: "ResourceUse | None") -> "ResourceUse":
         other = other or self
@@ -213,6 +214,7 @@ class ResourceUse(Struct, frozen=True, array_like=True):
             max(self.peak_disk, other.peak_disk),
             max(self.cpu_seconds, other.cpu_seconds if isfinite(other.cpu_seconds) else 0.0),
             max(self.saving_seconds, other.saving_seconds if isfinite(other.saving_seconds) else 0.0),
+            max(self.shared_seconds, other.shared_seconds if isfinite(other.shared_seconds) else 0.0),
         )
 
 
@@ -347,6 +349,10 @@ class JobRecord(Struct, frozen=True, omit_defaults=True):
     twin_of: JobId = ""  # the job that this was in a ledger that has been merged
     outlived_epoch: int = 0  # a salvaged ledger has it end by this one, so it runs again from its start
     priority: int | None = None  # if it was edited apart from its array
+
+    @property
+    def shared_seconds(self) -> float:
+        return self.use.shared_seconds if self.use else 0.0
 
     @property
     def files_under(self) -> JobId:

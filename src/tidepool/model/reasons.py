@@ -37,6 +37,7 @@ class Reason(StrEnum):
     SAVE_WAITS_FOR_LINK = "save_waits_for_link"
     SAVING_BEFORE_HOLD = "saving_before_hold"
     SAVING_AFTER_RECLAIM = "saving_after_reclaim"  # its host's owner is back, and it has been stopped
+    SHARES_CORES = "shares_cores"
     RESIZED = "resized"  # how an instance ended, that an edit made too large for its host
     WAITING_FOR_PROCESSES = "waiting_for_processes"  # that have outlived its command
 
@@ -76,6 +77,7 @@ class HostReason(StrEnum):
     REACHES_NO_BROKER = "reaches_no_broker"
     FAILED_A_START = "failed_a_start"
     LENT_DISK_IS_FULL = "lent_disk_is_full"
+    SHARED_MEMORY_IS_NEEDED = "shared_memory_is_needed"
 
     @property
     def words(self) -> str:
@@ -89,6 +91,7 @@ _WORDS = {
     "Check the route and the firewall between them.",
     HostReason.FAILED_A_START: "It failed to start a job and will be tried again",
     HostReason.LENT_DISK_IS_FULL: "the host's lent disk is full",
+    HostReason.SHARED_MEMORY_IS_NEEDED: "it left a host whose jobs had grown into the memory that it shared",
 }
 
 

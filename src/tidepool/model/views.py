@@ -180,6 +180,7 @@ class JobView(Struct, frozen=True):
     memory_in_use: int | None = None
     processes: int | None = None
     use_unknown: str = ""  # why it runs, and yet has none of those three
+    core_share: float | None = None  # of the cores that it asked for, while it shares them
 
     @property
     def has_held_jobs(self) -> bool:

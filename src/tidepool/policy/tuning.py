@@ -101,6 +101,10 @@ class Tuning(Struct, frozen=True, forbid_unknown_fields=True):
     class_loss_seconds: float = 4000.0  # for each hour that a job may wait for them to come back
     stranding_loss_seconds: float = 1200.0  # a host whose snapshots no other lab could resume
     failure_loss_seconds: float = 2000.0  # a place like those where the job has failed
+    # A displaced job shares a host if that costs less than the wait for a slot. See journal/sharing-hosts.md.
+    shared_memory_loss_seconds: float = 10.0
+    shared_cores_loss_seconds: float = 60.0
+    longest_sharing_loss_seconds: float = 3000.0  # that beats having no slot in sight. With 0, none shares.
     usual_size: int = 3 << 30  # of a job that has not yet been captured
     usual_delta: int = 400 << 20
     bearable_save_seconds: float = 60.0

@@ -111,12 +111,14 @@ class Host:
         self.copies = Link(name, 0.0)  # its weight is the bytes a second of whole copies that it can expect
         self.writes_left = inf
         self.unused_memory = 0  # of what its jobs were promised
+        self.core_share = 1.0  # see `Vitals`
         self.held = 0  # the memory that drafts are expected to take. Pacing sets it.
         self.captures: dict[JobId, int] = {}  # and what each capture takes, as it leaves or arrives
         self.damaged, self.damage, self.written, self.errors = 0, "", 0, 0
         self.room = NO_ROOM  # as it reported it, without the bookings
         self.bookings: dict[JobId, Resources] = {}  # slots promised that its reports do not show yet
         self.booked_copies: dict[JobId, int] = {}  # the disk that those jobs' copies will take besides
+        self.booked_unused: dict[JobId, int] = {}  # the memory that they will leave unused
         self.reservations: dict[JobId, Resources] = {}  # kept for waiting jobs, the most urgent first
         self.guests: set[JobId] = set()  # other campuses' jobs among those
         self.misfits: set[JobId] = set()  # and new jobs, which come last
@@ -225,6 +227,7 @@ class Host:
             own_address=self.own_address,
             reason_code=self.reason_code,
             back_in=self.back_in,
+            core_share=self.core_share,
         )
 
     def has_copy(self, job: JobId, checkpoint: Checkpoint | None) -> bool:
@@ -262,6 +265,7 @@ class Fleet:
         self.uplink_shares: dict[CampusName, float] = {}  # see relay_shares.py
         self.uplink = self.uplink_of(campus)
         self.has_broker = False
+        self.can_share = False  # some host has offered to
         self.restarts = inf  # when all this campus's hosts next do, on the controller's clock
         self.writes = WriteBudget(plans.campus(campus).daily_writes)
         self.platforms = PlatformCensus()  # of the hosts that are neither drained nor revoked
@@ -295,6 +299,7 @@ class Fleet:
     def take_offer(self, host: Host, offer: Offer | None) -> None:
         if offer != host.offer:
             host.offer = offer
+            self.can_share |= bool(offer and offer.jobs_a_core)
             self._set_budgets(host)
 
     def replan(self, plans: Plans) -> list[Host]:
@@ -327,7 +332,7 @@ class Fleet:
         lab.slots += slots - host.counted[0]
         lab.free_slots += free - host.counted[1]
         memory = host.offer.total.memory if ready and host.offer else 0
-        free_memory = host.unbooked.free.memory if ready else 0
+        free_memory = max(host.unbooked.free.memory, 0) if ready else 0
         lab.memory += memory - host.counted[2]
         lab.free_memory += free_memory - host.counted[3]
         host.counted = (slots, free, memory, free_memory)

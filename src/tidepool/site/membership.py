@@ -151,7 +151,7 @@ class Membership:
 
     def _review(self, host: Host) -> None:
         vitals = self._vitals[host]
-        host.room, host.unused_memory = vitals.room, vitals.unused_memory
+        host.room, host.unused_memory, host.core_share = vitals.room, vitals.unused_memory, vitals.core_share
         host.writes_left = inf if vitals.writes_left is None else vitals.writes_left
         host.damaged, host.damage, host.written = vitals.damaged, vitals.damage[:200], vitals.written
         host.errors = vitals.errors

@@ -117,6 +117,7 @@ class CampusState:
 
     def unbook(self, host: Host, job: JobId) -> None:
         host.booked_copies.pop(job, None)
+        host.booked_unused.pop(job, None)
         if host.bookings.pop(job, None):
             if not host.local:
                 self.fleet.other_campuses[host.lab.campus].expects.pop(job, None)

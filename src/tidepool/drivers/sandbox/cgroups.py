@@ -7,6 +7,9 @@
 
 Sampling still judges a job's memory, so that it passes or fails alike on every host. So that a job can be
 saved first, the kernel lets it have whatever lent memory the other jobs are not using.
+
+Where jobs have been promised more memory than is lent, the kernel holds up one that grows into the others',
+which gives the agent the time to save a guest and end it.
 """
 
 import logging
@@ -26,6 +29,7 @@ ROOT = Path("/sys/fs/cgroup")
 MEMBERSHIP = Path("/proc/self/cgroup")
 CONTROLLERS = ("cpu", "memory", "pids")
 PERIOD_MICROSECONDS = 100_000
+MOST_WEIGHT = 10_000
 HEADROOM_BYTES = 64 << 20  # for the sandbox's init, the program's text and the kernel's own tables
 HEADROOM_FRACTION = 16
 HEADROOM_TASKS = 32 + 2 * MAX_PROCESSES  # for the engine, beyond the job's own RLIMIT_NPROC
@@ -55,6 +59,12 @@ def claim() -> bool:
     return claimed() is not None
 
 
+def limit_cores(cores: int) -> None:
+    """Of all jobs together, once `claim` has succeeded."""
+    if jobs := claimed():
+        (jobs / "cpu.max").write_text(f"{cores * PERIOD_MICROSECONDS} {PERIOD_MICROSECONDS}")
+
+
 def claimed() -> Path | None:
     """Where the jobs' cgroups go, once `claim` has succeeded in this process."""
     own = _own()
@@ -77,11 +87,12 @@ def has_controllers(cgroup: Path) -> bool:
 
 
 class JobCgroup:
-    def __init__(self, jobs: Path, limits: Resources, lent: int) -> None:
+    def __init__(self, jobs: Path, limits: Resources, lent: int, is_guest: bool = False) -> None:
         self.path = jobs / secrets.token_hex(8)
-        self._cores, self._lent = limits.cores, lent
+        self._cores, self._lent, self._is_guest = limits.cores, lent, is_guest
         self._own = self._allowed = limits.memory  # its limit, and that with what the others leave
         self._engines = 0
+        self._unheld = limits.memory  # what it may have without taking any from the others
 
     @property
     def _headroom(self) -> int:
@@ -92,6 +103,7 @@ class JobCgroup:
         settings = {
             "memory.oom.group": 1,  # or the rest of the job might finish without the process that was killed
             "pids.max": MAX_PROCESSES + HEADROOM_TASKS,
+            "cpu.weight": min(100 * self._cores, MOST_WEIGHT),
             "cpu.max": f"{self._cores * PERIOD_MICROSECONDS} {PERIOD_MICROSECONDS}",
         }
         if (self.path / "memory.swap.max").exists():
@@ -110,6 +122,7 @@ class JobCgroup:
         has = _kept_bytes(self.path)
         spare = self._lent - max(_kept_bytes(self.path.parent) - has, 0)
         self._own, self._allowed = memory, max(memory, spare, min(has, self._allowed))
+        self._unheld = max(spare, has)
         self._set_limits()
 
     def allow_more(self, size: int) -> None:
@@ -125,9 +138,13 @@ class JobCgroup:
         with _limiting, suppress(FileNotFoundError):  # the sandbox has ended
             all_jobs = [each for each in _made if each.path.parent == self.path.parent]
             lent = max((each._lent for each in all_jobs), default=self._lent)
-            together = max(lent, sum(x._own for x in all_jobs)) + sum(x._headroom for x in all_jobs)
+            most = max(lent, sum(x._own for x in all_jobs if not x._is_guest))
+            together = most + sum(x._headroom for x in all_jobs)
             (self.path.parent / "memory.max").write_text(str(together))
             (self.path / "memory.max").write_text(str(self._allowed + self._headroom))
+            is_short = sum(x._own for x in all_jobs) > most and self._unheld < self._own
+            high = self._unheld + (self._headroom + self._engines) // 2 if is_short else "max"
+            (self.path / "memory.high").write_text(str(high))
 
     def take(self, pid: int) -> None:
         with suppress(ProcessLookupError):

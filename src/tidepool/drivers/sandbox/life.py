@@ -73,7 +73,7 @@ class Life(ABC, Generic[R]):
         bubblewrap.prepare(self._launch)
         if jobs := cgroups.claimed():
             limits = replace(self._launch.limits, memory=memory_for_cgroup(self._launch))
-            self._cgroup = cgroups.JobCgroup(jobs, limits, self._launch.lent_memory)
+            self._cgroup = cgroups.JobCgroup(jobs, limits, self._launch.lent_memory, self._launch.is_guest)
             self._cgroup.make()
         self._limits = Watch(self._bwrap, self._launch, self._cgroup)
         use = self._launch.use

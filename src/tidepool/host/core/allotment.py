@@ -1,9 +1,11 @@
 """What an instance takes of its host's slots, memory and disk, and what others may borrow of that."""
 
 from tidepool.host.core.run import Run
+from tidepool.host.core.slowdown import Slowdown
 from tidepool.model.fleet import fixed_disk
 from tidepool.model.growth import NOTHING
 from tidepool.model.host_messages import Phase, Prepare
+from tidepool.model.sharing import unused_memory
 
 _SLOT_PHASES = frozenset({Phase.PREPARING, Phase.READY, Phase.RUNNING})
 
@@ -14,7 +16,12 @@ class Allotment:
         self.grown = NOTHING  # those of `needs` that the host has raised, until the record has them
         self.has_directory = True
         self.memory_room = 0  # if the directory is in memory, the most that it and the job may take
-        self.unused_memory = self.used_disk = 0
+        self.unused_memory = unused_memory(order.record, order.spec) if order.may_share else 0
+        self.is_guest = False  # it came when its memory was promised to others, and leaves if they need it
+        self.makes_way = False  # they do
+        self.is_extra = False  # see `InstanceReport`
+        self.slowdown = Slowdown(order.record.shared_seconds)
+        self.used_disk = 0
         self.shared_disk = 0  # of its `disk`, taken by the copy that it came from
         self.borrowed_disk = 0  # of its `disk`, taken by its software or by copies that cannot leave
         self.steady_bytes = 0  # of its state, which its next capture is unlikely to hold

@@ -24,6 +24,7 @@ class MakeCandidate(InstanceEffect, frozen=True):
     order: Prepare
     memory_room: int = 0  # if set, the directory goes in memory, and may take that much together with the job
     lent_memory: int = 0  # by the whole host
+    is_guest: bool = False  # see `Allotment`
 
 
 class Start(InstanceEffect, frozen=True):

@@ -14,7 +14,7 @@ from tidepool.model.spec import Resources
 
 class Limits:
     def __init__(self, place: Workplace) -> None:
-        self.lent_memory = 0
+        self.lent_memory, self.is_guest = 0, False
         self._place = place
         self._launch: Launch | None = None
 
@@ -31,7 +31,7 @@ class Limits:
             return True
 
         self._launch, launch.is_spared = launch, is_spared
-        launch.lent_memory = self.lent_memory
+        launch.lent_memory, launch.is_guest = self.lent_memory, self.is_guest
 
     def resize(self, needs: Resources, memory_room: int) -> None:
         place = self._place

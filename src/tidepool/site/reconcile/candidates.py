@@ -10,6 +10,7 @@ from tidepool.model.fleet import disk_lent_to_mounts, least_room
 from tidepool.model.host_messages import Discard, InstanceReport, Phase, Prepare
 from tidepool.model.job import Cause, Outcome
 from tidepool.model.reasons import HostReason, Reason
+from tidepool.model.sharing import unused_memory
 from tidepool.model.site_messages import Hold
 from tidepool.model.units import counted, format_size
 from tidepool.policy.bandwidth import Priority
@@ -23,6 +24,7 @@ from tidepool.site.placement.disk import (
     room_beside_copy,
 )
 from tidepool.site.placement.runners import RunnerPlacement
+from tidepool.site.placement.sharing import SharedPlacement
 from tidepool.site.services.detector import Verdict
 from tidepool.site.services.health import doubled
 from tidepool.site.state import CampusState
@@ -37,6 +39,7 @@ class Candidates:
     ) -> None:
         self._state = state
         self._placement = placement
+        self._shared = SharedPlacement(state)
         self._transfers = transfers
         self._inputs = inputs
         self._fetching: dict[Job, None] = {}  # their candidates have lacked the copy
@@ -45,7 +48,7 @@ class Candidates:
         self, job: Job, holders: list[Host], patience: float, no_better: Callable[[Host], bool] | None = None
     ) -> bool:
         """Pick a host and book its slot. On another campus, the copy must get there within `patience`."""
-        if host := job.run.move_target or self._pick(job, holders, patience, no_better):
+        if host := job.run.move_target or self._pick(job, holders, patience, no_better, may_share=True):
             job.run.move_target = None
             self._book(job, host, holders)
             return True
@@ -136,6 +139,8 @@ class Candidates:
         health = self._state.health
         health.failed(job, host, instance, outcome)
         code = outcome.detail_code
+        if code == HostReason.SHARED_MEMORY_IS_NEEDED and instance.epoch:
+            job.run.needs_all_its_memory = True  # or one that grows would go from host to host
         if outcome.cause is Cause.LOST and code == HostReason.LENT_DISK_IS_FULL:
             job.run.outgrew, job.run.needs_all_its_disk = instance.origin, True
             lent = host.offer.total.disk if host.offer else 0
@@ -183,7 +188,12 @@ class Candidates:
         return True
 
     def _pick(
-        self, job: Job, holders: list[Host], patience: float, no_better: Callable[[Host], bool] | None = None
+        self,
+        job: Job,
+        holders: list[Host],
+        patience: float,
+        no_better: Callable[[Host], bool] | None = None,
+        may_share: bool = False,
     ) -> Host | None:
         state, record, runner = self._state, job.record, self._state.runner_of(job)
         barred = [runner] if runner and job.instance_on(runner) else []
@@ -201,10 +211,20 @@ class Candidates:
                 return True
             return no_better is not None and no_better(host)
 
-        return self._placement.runner(job, holders, patience, is_barred)
+        slot = self._placement.runner(job, holders, patience, is_barred)
+        if may_share and self._is_displaced(job):
+            return self._shared.instead_of(slot, job, holders, is_barred) or slot
+        return slot
+
+    def _is_displaced(self, job: Job) -> bool:
+        """As against one that moves, is retried or was released."""
+        return job.has_lost_its_host and not (job.run.move_after is not None and job.record.runner)
 
     def _book(self, job: Job, host: Host, holders: list[Host]) -> None:
-        job.run.candidate = Candidate(host, job.record.checkpoint)
+        may_share = host.local and self._is_displaced(job) and bool(host.offer and host.offer.jobs_a_core)
+        job.run.candidate = Candidate(host, job.record.checkpoint, may_share=may_share)
+        if may_share:
+            host.booked_unused[job.id] = unused_memory(job.record, job.spec)
         if self._state.health.last_failure(job) is None:
             job.run.short_of_disk_since, job.run.clearing = inf, {}
         self._book_slot(job, host, holders)
@@ -287,7 +307,9 @@ class Candidates:
         elif order := self._inputs.prepare(job, host):
             candidate.asked_at, candidate.due_at = now, now + self._prepare_seconds(job, order)
             state.invite(job)
-            state.order(host, replace(order, borrowed_disk=candidate.borrowed_disk))
+            state.order(
+                host, replace(order, borrowed_disk=candidate.borrowed_disk, may_share=candidate.may_share)
+            )
             state.clock.again_in(self._answer_seconds(job))
 
     def _pass_over(self, job: Job, host: Host) -> None:

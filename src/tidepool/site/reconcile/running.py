@@ -21,6 +21,7 @@ from tidepool.site.reconcile.moves import (
     last_save_due,
     most_output,
     move_from_cut_off,
+    move_from_shared_cores,
     move_from_small_host,
     needs_newer_save,
     stops_soon,
@@ -99,7 +100,9 @@ class Running:
         # A move begins with a save, and would keep its slot for as long as there can be none.
         is_unsaved = instance.trouble or job.has_nowhere_to_save
         may_move = saved and is_at_work and (job.run.leaves_for or job.run.candidate or not is_unsaved)
-        move = wanted_move(job, runner, state) if may_move and not is_stopping else None
+        move = None
+        if may_move and not is_stopping:
+            move = wanted_move(job, runner, state) or move_from_shared_cores(job, instance, state)
         if is_at_work and not is_stopping:
             move = move_from_small_host(job, runner, instance, state) or move
         move = move_from_cut_off(job, runner, has_ended, state) or move

@@ -19,7 +19,7 @@ from tidepool.broker.core.placement.directory import Directory, tally
 from tidepool.broker.core.placement.placed import placed_jobs
 from tidepool.broker.core.schema import ONLY, Account, LedgerRows, Table
 from tidepool.broker.core.settings import Clock
-from tidepool.model.ids import CampusName, JobId, LabName, UserName, task_of
+from tidepool.model.ids import CampusName, HostName, JobId, LabName, UserName, task_of
 from tidepool.model.job import JobRecord, JobState
 from tidepool.model.upkeep import CampusUsage, GroupUsage, LabUsage, Usage, UserUsage
 
@@ -64,7 +64,8 @@ class Meter:
         self._unstored: Totals = dict(ledger.row(Table.TAB, ONLY, _Tab) or ())
         self._charged_at = self._stored_at = self._tab_at = clock.now
         self._has_inherited = bool(self._unstored)
-        self._running: dict[JobId, _Load] = {}
+        self._running: dict[JobId, tuple[HostName, _Load]] = {}
+        self._on_host: defaultdict[HostName, Counter[_Load]] = defaultdict(Counter)
         self._user_jobs: Counter[tuple[UserName, CampusName]] = Counter()
         self._user_cores: Counter[tuple[UserName, CampusName]] = Counter()
         self._lab_jobs: Counter[LabName] = Counter()
@@ -110,13 +111,14 @@ class Meter:
 
     def _follow(self, job: JobId, record: JobRecord | None) -> None:
         if old := self._running.pop(job, None):
-            self._count(old, -1)
+            self._count(*old, -1)
         if record and record.runner and record.state in (JobState.RUNNING, JobState.FINISHING):
             host = self._directory.lines[record.runner.host]
-            self._running[job] = _Load(record.user, host.campus, host.lab, record.needs.cores)
-            self._count(self._running[job], +1)
+            self._running[job] = host.name, _Load(record.user, host.campus, host.lab, record.needs.cores)
+            self._count(*self._running[job], +1)
 
-    def _count(self, load: _Load, change: int) -> None:
+    def _count(self, host: HostName, load: _Load, change: int) -> None:
+        tally(self._on_host[host], load, change)
         tally(self._user_jobs, (load.user, load.campus), change)
         tally(self._user_cores, (load.user, load.campus), change * load.cores)
         tally(self._lab_jobs, load.lab, change)
@@ -140,6 +142,9 @@ class Meter:
                 counts = hosts.lent_hosts[lab], hosts.lent_slots[lab], self._lab_jobs[lab]
                 if any(counts):
                     _add(self._unstored, (month, LAB, lab, campus), [count * seconds for count in counts])
+        for host, share in self._directory.core_shares.items():  # a job pays only for the cores that it gets
+            for load, jobs in self._on_host[host].items():
+                self._corrections[load] -= (1 - share) * jobs * seconds
         for (user, campus, lab, cores), more in self._corrections.items():
             if more and campus in self._outbox.routes:
                 self._charge_user(month, user, campus, [more, cores * more])

@@ -140,10 +140,10 @@ class Editor:
 
     def _ran(self, record: JobRecord) -> float:
         if record.runner is None:
-            return record.ran_seconds
+            return record.ran_seconds - record.shared_seconds
         started = (each.started_at for each in self._histories.of(record.id) if each.epoch == record.epoch)
         until = record.lost_at or self._clock.wall
-        return record.ran_seconds + max(until - next(started, until), 0.0)
+        return record.ran_seconds - record.shared_seconds + max(until - next(started, until), 0.0)
 
 
 def _unfinished(family: Family) -> list[JobRecord]:

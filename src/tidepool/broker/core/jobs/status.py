@@ -28,6 +28,10 @@ VOLUMES_A_REQUEST = 32  # that are opened for want of a tally
 MAY_LACK_OUTPUT = (
     "the brokers lost writes while it ran, and `logs` will say if any of its output went with them"
 )
+SHARES_CORES = (
+    "It shares cores until a slot is free for a job that lost its host, and gets {:.0%} of those that it "
+    "asked for. Its time limit and usage count only that part."
+)
 # An array is in the first of these states that any of its jobs is in.
 _PRECEDENCE = (
     JobState.RUNNING,
@@ -194,6 +198,11 @@ class Viewer:
     def _with_runner(self, view: JobView, record: JobRecord, runner: InstanceView, spec: JobSpec) -> JobView:
         if record.lost_at is None:
             view = replace(view, host=runner.host, lab=runner.lab)
+            if record.state is JobState.RUNNING and (share := self._directory.core_shares.get(runner.host)):
+                reason = f"{view.reason} {SHARES_CORES.format(share)}".strip()
+                view = replace(
+                    view, reason=reason, reason_code=view.reason_code or Reason.SHARES_CORES, core_share=share
+                )
         if spec.resume_end or (record.saved and record.saved.end):
             return view
         safe_at = max(runner.started_at, record.saved.captured_at if record.saved else 0.0)

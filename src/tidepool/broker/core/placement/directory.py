@@ -127,6 +127,7 @@ class Directory:
         self.campuses: dict[CampusName, CampusHosts] = {}
         self.offers: Counter[Offer] = Counter()  # of unrevoked hosts
         self.freed: set[HostName] = set()  # where a slot has come free, since dispatch last emptied this
+        self.core_shares: dict[HostName, float] = {}  # of the hosts whose jobs share cores
         self.reserved: dict[HostName, None] = {}  # see reservations.py
         offers = dict(ledger.rows(Table.OFFER, Offer))
         for host in hosts:
@@ -204,6 +205,10 @@ class Directory:
             if _free_slots(line) > _free_slots(old):
                 self.freed.add(line.name)
         self.lines[line.name] = line
+        if 0 < line.core_share < 1:
+            self.core_shares[line.name] = line.core_share
+        else:
+            self.core_shares.pop(line.name, None)
         self._count(line, +1)
 
     def is_drained(self, line: HostInfo) -> bool:

@@ -1,0 +1,99 @@
+"""Chooses a host on which a displaced job shares memory or cores, if that beats waiting for a slot."""
+
+from collections.abc import Callable, Iterator, Sequence
+from itertools import chain, islice, takewhile
+from math import inf
+
+from tidepool.model.sharing import fits_by_sharing, unused_memory
+from tidepool.site.fleet import Host, Lab
+from tidepool.site.job import Job, RunPhase
+from tidepool.site.placement.disk import can_fetch, is_cramped_by_copy, room_beside_copy
+from tidepool.site.placement.runners import journey_seconds
+from tidepool.site.placement.scoring import fetch_seconds, is_closing, labs_for, throttled
+from tidepool.site.state import CampusState
+
+MOST_LOOKS = 48  # at one lab's hosts, since a job that finds none soon looks again
+SLACK_SHARE = 32  # of a host's memory, by which its jobs may grow before one has to leave
+
+
+class SharedPlacement:
+    def __init__(self, state: CampusState) -> None:
+        self._state = state
+
+    def instead_of(
+        self, slot: Host | None, job: Job, holders: Sequence[Host], barred: Callable[[Host], bool]
+    ) -> Host | None:
+        """`slot` is the best host that has one for it."""
+        state, tuning = self._state, self._state.tuning
+        if not state.fleet.can_share:
+            return None
+        least = min(self._wait_for(slot, job, holders) if slot else inf, tuning.longest_sharing_loss_seconds)
+        if least <= tuning.shared_memory_loss_seconds:
+            return None
+        best, own = None, 0 if job.run.needs_all_its_memory else unused_memory(job.record, job.spec)
+
+        def consider(hosts: Iterator[Host]) -> None:
+            nonlocal best, least
+            able = (h for h in hosts if self._fits(job, h, own) and self._suits(job, h, holders, barred))
+            for host in islice(able, tuning.draws):
+                if (loss := self._wait_for(host, job, holders) + self._cost(job, host, own)) < least:
+                    best, least = host, loss
+
+        consider(host for host in holders if host.local)
+        for lab in sorted(labs_for(state, job.platform, state.fleet.home_labs), key=_backlog):
+            if lab.slots and _backlog(lab) + tuning.shared_memory_loss_seconds < least:
+                start = state.random.randrange(len(lab.hosts))
+                consider(islice(chain(lab.hosts[start:], lab.hosts[:start]), MOST_LOOKS))
+        return best
+
+    def _fits(self, job: Job, host: Host, own: int) -> bool:
+        if not (host.takes_more and host.offer):
+            return False
+        unused = own + host.unused_memory + sum(host.booked_unused.values())
+        unused = max(unused - host.offer.total.memory // SLACK_SHARE, 0)
+        unused *= not job.run.needs_all_its_memory
+        return fits_by_sharing(job.record.needs, job.spec, host.offer, host.unbooked, unused)
+
+    def _suits(self, job: Job, host: Host, holders: Sequence[Host], barred: Callable[[Host], bool]) -> bool:
+        state = self._state
+        if not job.could_run_on(host) or barred(host) or state.health.avoids(job, host):
+            return False
+        if job.instance_on(host) or self._is_kept_for_another(job, host):
+            return False
+        disk = host.room_for(job.id).free.disk
+        return (
+            room_beside_copy(job, host, holders).disk <= disk
+            and can_fetch(job, host, holders, disk - host.unbooked.free.disk)
+            and not is_cramped_by_copy(job, host, holders, state)
+        )
+
+    def _is_kept_for_another(self, job: Job, host: Host) -> bool:
+        """That stands still too, and has waited for longer."""
+        ahead = (self._state.jobs.get(each) for each in takewhile(job.id.__ne__, host.reservations))
+        return any(each is None or (each.is_restore and each.run.phase is RunPhase.WAITING) for each in ahead)
+
+    def _wait_for(self, host: Host, job: Job, holders: Sequence[Host]) -> float:
+        """Until its copy is there, and for a host that is soon lost again."""
+        state, tuning, lab = self._state, self._state.tuning, host.lab
+        loss = tuning.closing_loss_seconds * is_closing(state, lab) + throttled(state, job, host)
+        loss += tuning.power_off_loss_seconds * state.detector.may_be_off(lab)
+        loss += tuning.failure_loss_seconds * (host in state.health.failed_on(job))
+        if holders and host not in holders:
+            loss += _backlog(lab) + fetch_seconds(state, job, host)
+            loss += min(journey_seconds(state, job, holders, lab), tuning.failure_loss_seconds)
+        return loss
+
+    def _cost(self, job: Job, host: Host, own: int) -> float:
+        """To it and the host's other jobs, which lose speed and the memory for their captures and drafts."""
+        assert host.offer is not None
+        tuning, needs, free = self._state.tuning, job.record.needs, host.unbooked.free
+        spare = host.spare_memory + free.memory - host.room.free.memory + sum(host.booked_unused.values())
+        loss = tuning.shared_memory_loss_seconds * (1 + min((needs.memory - own) / max(spare, 1), 2))
+        short = max(needs.cores - free.cores, 0)
+        return loss + (
+            tuning.shared_cores_loss_seconds * (1 + short / host.offer.total.cores) if short else 0
+        )
+
+
+def _backlog(lab: Lab) -> float:
+    return lab.link.inward.backlog_seconds if lab.slots else inf

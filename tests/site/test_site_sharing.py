@@ -1,0 +1,114 @@
+"""A job that has lost its host shares another's memory or cores, until a slot comes free."""
+
+import pytest
+from msgspec.structs import replace
+
+from drills.chaos.layout import MIB, Desktop
+from drills.chaos.program import Program
+from tests.chaos.scripted import LONG, Pool
+from tidepool.broker.core.schema import Account
+from tidepool.model.views import ReleaseRequest
+
+GIB = 1024 * MIB
+SMALL = replace(LONG, uses=(64 * MIB, 64 * MIB))
+
+
+def full_pool(program=SMALL, memory=GIB, slots=1, jobs_a_core=2, **options):
+    """Each of four hosts lends 2 GiB and runs one job. The last job's host is then lost."""
+    desktops = tuple(
+        Desktop(
+            f"h{n}",
+            "north",
+            f"lab{n}",
+            slots,
+            20 * GIB,
+            slot_memory=2 * GIB // slots,
+            jobs_a_core=jobs_a_core,
+        )
+        for n in range(4)
+    )
+    pool = Pool(desktops, imitates_snapshots=True)
+    *others, job = (pool.saved_job(program, memory=memory, **options) for _ in desktops)
+    (lost := pool.runner(job)).kill()
+    return pool, job, others, lost
+
+
+def neighbour_of(pool, job, others):
+    pool.until(lambda: pool.status(job).epoch > 1 and pool.status(job).state == "running", 10)
+    return next(each for each in others if pool.runner(each) is pool.runner(job))
+
+
+def test_it_shares_cores_and_then_moves_to_a_free_slot_ahead_of_the_queue():
+    pool, job, others, lost = full_pool()
+    neighbour = neighbour_of(pool, job, others)
+    queued = pool.submit(SMALL, memory=GIB)
+    pool.run(100)
+    for view in map(pool.status, (job, neighbour)):
+        assert (view.reason_code, view.core_share) == ("shares_cores", 0.5)
+        assert "50%" in view.reason
+    lost.start()
+    pool.until(lambda: pool.runner(job) is lost, 30)
+    pool.run(30)
+    assert [(pool.status(each).reason, pool.status(each).core_share) for each in (job, neighbour)] == [
+        ("", None)
+    ] * 2
+    assert pool.status(queued).state == "queued"
+    assert [len(pool.starts(each)) for each in others] == [1, 1, 1]
+    pool.finish(job, *others, queued)
+
+
+def test_no_host_of_an_earlier_release_is_asked_to_share():
+    pool, job, *_ = full_pool(jobs_a_core=0)
+    pool.run(60)
+    assert pool.status(job).reason_code == "restore_waits_for_slot"
+
+
+def test_a_released_job_waits_for_a_slot():
+    pool, job, others, _ = full_pool()
+    neighbour_of(pool, job, others)
+    pool.call(lambda core: core.control.hold("ada", job))
+    pool.until_state(job, "held")
+    pool.call(lambda core: core.control.release("ada", job, ReleaseRequest()))
+    pool.run(60)
+    assert pool.status(job).state != "running"
+
+
+def test_time_limits_and_usage_count_only_the_cores_that_a_job_gets():
+    pool, job, others, _ = full_pool(replace(SMALL, steps=1000, lingers=False), time_limit=300.0)
+    neighbour = neighbour_of(pool, job, others)
+    for each in (job, *others):
+        pool.until_state(each, "failed", 700)
+    for each in (job, neighbour):
+        assert len(pool.oracle.output(pool.oracle.records[each])) == pytest.approx(300, abs=8)
+    pool.run(5)
+    [row] = pool.leader.meter.report(Account("ada", False, 1, 0), None, None).users
+    assert row.core_seconds == pytest.approx(4 * 300, abs=25)
+
+
+def test_the_allowance_for_shared_cores_moves_with_the_job():
+    pool, job, others, lost = full_pool(replace(SMALL, steps=1000, lingers=False), time_limit=300.0)
+    neighbour_of(pool, job, others)
+    pool.run(200)
+    lost.start()
+    pool.until_state(job, "failed", 700)
+    assert pool.runner(job) is lost
+    assert len(pool.oracle.output(pool.oracle.records[job])) == pytest.approx(300, abs=8)
+
+
+def test_it_is_saved_and_leaves_when_jobs_grow_into_the_memory_that_it_shares():
+    growing = Program(steps=300, uses=(64 * MIB, 1900 * MIB))
+    pool, job, others, lost = full_pool(growing, 2 * GIB, slots=2, jobs_a_core=1, checkpoint_every=None)
+    neighbour = neighbour_of(pool, job, others)
+    assert not pool.status(job).reason
+    pool.until(lambda: pool.status(job).reason_code == "restore_waits_for_slot", 200)
+    lost.start()
+    pool.finish(job, *others)
+    _, guest, last = pool.starts(job)
+    assert len(guest.lines) - len(last.began_with) <= 1 < len(guest.lines) - len(guest.began_with)
+    assert (len(pool.starts(neighbour)), pool.status(job).retries_used) == (1, 0)
+
+
+def test_a_job_that_saves_itself_counts_on_no_memory_that_is_promised():
+    pool, job, *_ = full_pool(memory=2 * GIB, slots=2, checkpoint="exit")
+    pool.run(60)
+    assert pool.status(job).reason_code == "restore_waits_for_slot"
