@@ -1,6 +1,6 @@
 # 9500: a tool in a Snakemake job goes on without a file outside the project
 
-State: fixed. Found by independent testing of connectors. 0.5.1 has it.
+State: fixed, but for listings. Found by independent testing of connectors. 0.5.1 has it.
 
 **Cause.** Only the project's files, and paths that a rule names, had placeholders. A path that came from a sample sheet, or a search upwards as `git` makes, found nothing, and that left no event. A tool that passes over a missing file succeeded with another answer.
 
@@ -11,3 +11,5 @@ State: fixed. Found by independent testing of connectors. 0.5.1 has it.
 **Limit.** A folder that cannot be listed, and that lies above the rule's own files, has no wires.
 
 **Tests.** `test_nor_without_a_file_outside_the_project`, the test after it, and those of `tests/snapshot/test_unsent_files.py` that use `wired`.
+
+**Open.** In a folder with wires, `ls -A`, `scandir` and `lstat` show the decoy and links, and the job succeeds. That was 3 of 20 new rules; 6 were right and 11 failed aloud. An expected failure shows it.
