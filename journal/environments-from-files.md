@@ -24,6 +24,12 @@ Only the last was built.
 
 A wrong guess: `--find-links` on uv's command line would add to `UV_FIND_LINKS`. It replaces it.
 
+## A Snakemake rule's own software
+
+A job has one `/software`, and Snakemake needs it. Solving Snakemake into each rule's environment would bind the rule to Snakemake's Python, so the environment is made for a folder in `/data` instead, and Snakemake's own activation is pointed there.
+A container cannot be entered from inside a sandbox, so it is the job's root. Snakemake then comes as data, with conda-forge's Python, and neither is on the rule's `PATH` or `PYTHONPATH`.
+Without a shared disk Snakemake does not notice that an environment's file has changed, and would keep the old results, so the plugin adds the file to its hash.
+
 ## Measured
 
 Real, once each, on two busy cores, with a package cache nearby.
@@ -35,6 +41,7 @@ Real, once each, on two busy cores, with a package cache nearby.
 | With one small package added | 3.3 s | 4.6 s, charged 0.6 MB |
 
 A job in each was saved, lost its host, and went on from its checkpoint. An unsolvable file, and a package with only its source, were refused in 1.5 s.
+A workflow with a script in the small environment and one in a container took 136 s, with the first script's 40 s, and its host killed once.
 
 ## What it misses
 

@@ -23,6 +23,7 @@ from urllib.parse import quote, unquote
 OWN = "/run/snakemake-job"
 PROGRAM, PLAN, CHANGES = f"{OWN}/in_job.py", f"{OWN}/plan", f"{OWN}/changes"
 LOOKS, COMPLAINT = f"{OWN}/looks.py", f"{OWN}/complaint"
+RULE_SOFTWARE = f"{OWN}/rule_software.py"
 _UNSEEN = (".snakemake", ".tidepool-not-sent")  # the second is the host's `DECOY`
 SNAKEFILE = ""  # among the names of modules
 _PATH_BEGINS, _IN_A_PATH = r"(?<![\w./})*-])", r"""[^\s'"`;|&<>():,]"""
@@ -336,6 +337,9 @@ def _take_storage_for_plain_files() -> None:
 
 def main() -> None:
     """It stands in for `python`, so its arguments begin with `-m snakemake`."""
+    if os.path.exists(RULE_SOFTWARE):
+        exec(Path(RULE_SOFTWARE).read_text(), own := dict[str, Any](__file__=RULE_SOFTWARE))
+        own["use"](identity)
     from snakemake import cli
     from snakemake.executors.local import Executor
     from snakemake.workflow import Workflow
@@ -351,7 +355,9 @@ def main() -> None:
     _pass_targets_as_words()
     _take_storage_for_plain_files()
     Executor.run_single_job = run_as_told
-    Executor.get_python_executable = lambda _: f"{sys.executable} -P {PROGRAM}"
+    Executor.get_python_executable = lambda _: (
+        f"{sys.executable} -{'IB' if sys.flags.isolated else 'P'} {PROGRAM}"
+    )
     for folder in (folders := plan["folders"]):
         os.makedirs(folder, exist_ok=True)
     os.chdir(folders[0])

@@ -27,7 +27,7 @@ def packages(request):
 def make(tmp_path):
     def make(text, name="environment.yml"):
         (tmp_path / name).write_bytes(text if isinstance(text, bytes) else text.encode())
-        return environment_of(tmp_path / name, "x86_64")
+        return environment_of(tmp_path / name)
 
     return make
 
@@ -122,6 +122,12 @@ def test_files_from_windows_are_read_and_so_is_a_change_to_an_included_one(
             ("environment.yml", f"dependencies:\r\n- python={PYTHON}  # é\r\n- pip:\r\n  - -r more.txt\r\n"),
         ):
             assert (installed(text.encode(encoding), name) / SITE / "one.py").read_text() == version
+
+
+def test_an_explicit_list_of_conda_packages_is_kept_to(packages, installed):
+    files = [packages.add("one", version, {"one": version}) for version in ("1.0", "1.1")]
+    listed = f"# platform: linux-64\r\n@EXPLICIT\r\n{files[0].as_uri()}#{'0' * 32}\r\n"
+    assert (installed(listed, "e.linux-64.pin.txt") / "one").read_text() == "1.0"
 
 
 def test_listed_hashes_are_checked(packages, make):

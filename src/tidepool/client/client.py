@@ -38,6 +38,7 @@ from tidepool.model.errors import Code, Subcode, TidepoolError
 from tidepool.model.fleet import HostInfo
 from tidepool.model.ids import CampusName, JobId, UserName, task_of
 from tidepool.model.job import JobState, Stream
+from tidepool.model.job_paths import DATA
 from tidepool.model.limits import MAX_PAGE
 from tidepool.model.live import FolderEntry, Processes
 from tidepool.model.routes import (
@@ -195,6 +196,13 @@ class Client:
         from tidepool.client.vault import upload_software
 
         return upload_software(self._transport, Path(folder), progress)
+
+    def upload_environment(self, file: Path | str, name: str, *, progress: Progress = ignore) -> Bundle:
+        """What an environment.yml or a requirements.txt describes, made to be the `data` of that name."""
+        from tidepool.client.environments import environment_of
+        from tidepool.client.vault import upload
+
+        return upload(self._transport, environment_of(Path(file), progress, f"{DATA}/{name}"), progress)
 
     def upload_data(self, path: Path | str, *, progress: Progress = ignore) -> Bundle:
         """One file, folder, address or `pool:NAME`, for `JobSpec.data`."""

@@ -70,6 +70,15 @@ class Session:
         other.spec = replace(self.spec, inputs=complete.inputs, excerpts=complete.excerpts)
         return other
 
+    def with_uploads(self, **changes: Any) -> "Session":
+        """Another, which keeps the bundles in `changes` too."""
+        other = copy(self)
+        other.spec = replace(self.spec, **changes)
+        spec, key = replace(other.spec, name=self._name), os.urandom(12).hex()
+        other._keeper = self.patiently(lambda: self.client.submit(spec, key=key))
+        self.patiently(lambda: self.client.cancel(other._keeper))
+        return other
+
     def close(self) -> None:
         self.discard(self._keeper)
 

@@ -9,7 +9,6 @@ from tidepool.client.progress import Progress, ignore
 from tidepool.files.environments import packed_software
 from tidepool.files.pack import Packed
 from tidepool.model.errors import Code, TidepoolError
-from tidepool.model.spec import HOST_ARCHITECTURE
 
 if TYPE_CHECKING:
     from tidepool.client.environments.layers import Environment
@@ -23,7 +22,7 @@ def software_at(path: Path, progress: Progress = ignore) -> "Iterator[Packed | E
     elif path.is_file() and path.suffix.lower() in (".yml", ".yaml", ".txt", ".in"):
         from tidepool.client.environments import environment_of
 
-        yield environment_of(path, HOST_ARCHITECTURE, progress)
+        yield environment_of(path, progress)
     else:
         raise TidepoolError(
             Code.INVALID,

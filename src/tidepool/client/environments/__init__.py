@@ -28,13 +28,15 @@ from tidepool.client.environments.request import Request, read_request, refusal
 from tidepool.client.progress import Progress, ignore
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.job_paths import ACTIVATE, OWN_SOFTWARE
+from tidepool.model.spec import HOST_ARCHITECTURE
 
 DOWNLOADS = 6
 _ACTIVATION = re.compile(rb"etc/conda/activate\.d/[^/]+\.sh")
 _POST_LINK = re.compile(rb"bin/\.(.+)-post-link\.sh")
 # Packages' scripts are written for bash, and may print, read, or change the arguments or the shell's options.
+# Without arguments, it may be sourced.
 _ACTIVATE = """#!/bin/sh
-[ "$BASH_VERSION" ] || ! command -v bash >/dev/null || exec bash "$0" "$@"
+[ "$BASH_VERSION" ] || [ $# = 0 ] || ! command -v bash >/dev/null || exec bash "$0" "$@"
 export CONDA_PREFIX={prefix}
 tidepool_activate() {{ {scripts} set +eu; }}
 tidepool_activate </dev/null >&2
@@ -45,9 +47,10 @@ exec "$@"
 log = logging.getLogger(__name__)
 
 
-def environment_of(file: Path, architecture: str, progress: Progress = ignore) -> Environment:
+def environment_of(file: Path, progress: Progress = ignore, prefix: str = OWN_SOFTWARE) -> Environment:
+    """`prefix` is where jobs will see it: as their software, or as a folder in /data."""
     try:
-        return _Maker(file.absolute(), architecture, progress).make()
+        return _Maker(file.absolute(), prefix, progress).make()
     except TidepoolError as error:
         code, why = error.code, error.message
     except OSError as error:
@@ -58,21 +61,21 @@ def environment_of(file: Path, architecture: str, progress: Progress = ignore) -
 class _Maker:
     """The same request keeps its packages. When a file changes, it keeps those that still fit."""
 
-    def __init__(self, file: Path, architecture: str, progress: Progress) -> None:
-        self._file, self._architecture, self._progress = file, architecture, progress
+    def __init__(self, file: Path, prefix: str, progress: Progress) -> None:
+        self._file, self._prefix, self._progress = file, prefix, progress
         self._cache = cache_folder("environments")
         self._cache.mkdir(0o700, parents=True, exist_ok=True)
 
     def make(self) -> Environment:
         request = read_request(self._file)
         folder = str(self._file.parent) if request.pip else ""
-        solved = self._cache / key_of((request, folder, self._architecture))
-        latest = self._cache / key_of((bytes(self._file), request.channels, self._architecture))
+        solved = self._cache / key_of((request, folder))
+        latest = self._cache / key_of((bytes(self._file), request.channels))
         known, earlier = (_packages_in(each) for each in (solved, latest))
         packages = [each for each in known if each.record]
         if not known:
             before = [each for each in earlier if each.record]
-            packages = conda.solve(request, self._architecture, before, self._cache)
+            packages = conda.solve(request, HOST_ARCHITECTURE, before, self._cache)
         python = next((each for each in packages if each.name == "python"), None)
         site = conda.site_packages(python) if python else ""
         layers = self._layers(packages, site)
@@ -81,14 +84,16 @@ class _Maker:
             if not known:
                 before = [each for each in earlier if not each.record]
                 chosen = wheels.solve(
-                    request, self._file.parent, self._architecture, python, installed, before
+                    request, self._file.parent, HOST_ARCHITECTURE, python, installed, before
                 )
             replaced = {installed[each.name].layer for each in chosen if each.name in installed}
             layers = [_without_modules(each, site) if each in replaced else each for each in layers]
             packages, layers = packages + chosen, layers + self._layers(chosen, site)
-        environment = Environment([*layers, self._own_layer(request, packages, layers)])
-        paths = [each.path for each in environment.entries]
-        environment.bundle = replace(environment.bundle, activates=ACTIVATE.encode() in paths)
+        layers.append(self._own_layer(request, packages, layers))
+        environment = Environment(layers, self._prefix)
+        paths = [each.path for layer in layers for each in layer.entries]
+        if self._prefix == OWN_SOFTWARE and ACTIVATE.encode() in paths:
+            environment.bundle = replace(environment.bundle, activates=True)
         if names := [found[1].decode() for found in map(_POST_LINK.fullmatch, paths) if found]:
             log.warning("The post-link scripts of these packages are not run: %s.", ", ".join(names))
         for each in (solved, latest):
@@ -114,16 +119,16 @@ class _Maker:
             with downloaded(package, self._cache) as file:
                 try:
                     yield from (
-                        conda.members(file, site)
+                        conda.members(file, self._prefix, site)
                         if package.record
-                        else wheels.members(file, site, package.name)
+                        else wheels.members(file, self._prefix, site, package.name)
                     )
                 except (tarfile.TarError, zipfile.BadZipFile, zstandard.ZstdError, ValueError) as error:
                     raise refusal(
                         f"The file of {package.name} {package.version} is damaged: {error}."
                     ) from None
 
-        return Layer(self._cache, (package.sha256 or package.url, site), members)
+        return Layer(self._cache, (package.sha256 or package.url, self._prefix, site), members)
 
     def _own_layer(self, request: Request, packages: list[Package], layers: list[Layer]) -> Layer:
         listed = "".join(f"# {each.name} {each.version}\n" for each in packages)
@@ -131,8 +136,8 @@ class _Maker:
         paths = {each.path for layer in layers for each in layer.entries if _ACTIVATION.fullmatch(each.path)}
         if paths or request.variables:
             files[ACTIVATE] = _ACTIVATE.format(
-                prefix=OWN_SOFTWARE,
-                scripts="".join(f". {OWN_SOFTWARE}/{shlex.quote(path.decode())}; " for path in sorted(paths)),
+                prefix=self._prefix,
+                scripts="".join(f". {self._prefix}/{shlex.quote(path.decode())}; " for path in sorted(paths)),
                 variables="\n".join(
                     f'[ "${{{name}+set}}" ] || export {name}={shlex.quote(value)}'
                     for name, value in request.variables.items()

@@ -1,4 +1,4 @@
-"""Chooses conda packages with rattler, and reads each as it would be installed in /software."""
+"""Chooses conda packages with rattler, and reads each as it would be installed in a job."""
 
 import io
 import json
@@ -19,9 +19,7 @@ from tidepool.client.environments.layers import Member, command
 from tidepool.client.environments.packages import GLIBC, Package, finished, refusing
 from tidepool.client.environments.request import Request, refusal
 from tidepool.files.bundle import Entry, Kind
-from tidepool.model.job_paths import OWN_SOFTWARE
 
-_PREFIX = OWN_SOFTWARE.encode()
 _OLD_PLACEHOLDER = "/opt/anaconda1anaconda2anaconda3"
 _PATHS, _LINK, _OLD_PATHS = "info/paths.json", "info/link.json", "info/has_prefix"
 
@@ -95,7 +93,7 @@ def is_for_any_python(package: Package) -> bool:
     return bool(json.loads(package.record).get("noarch") == "python")
 
 
-def members(file: Path, site: str) -> Iterator[Member]:
+def members(file: Path, prefix: str, site: str) -> Iterator[Member]:
     """With `site`, it is a package for any Python, whose modules go there."""
     info = _info(file)
     placeholders = _placeholders(info)
@@ -106,7 +104,7 @@ def members(file: Path, site: str) -> Iterator[Member]:
         return (top + slash + rest).encode(errors="surrogateescape")
 
     for point in json.loads(info.get(_LINK, "{}")).get("noarch", {}).get("entry_points", ()) if site else ():
-        yield command(*re.split(r"\s*[=:]\s*", point.partition("[")[0].strip()))
+        yield command(prefix, *re.split(r"\s*[=:]\s*", point.partition("[")[0].strip()))
     with _archive(file, "pkg") as archive:
         for each in archive:
             if (name := posixpath.normpath(each.name)).partition("/")[0] in (".", "info"):
@@ -115,7 +113,7 @@ def members(file: Path, site: str) -> Iterator[Member]:
             entry = Entry(placed(name), Kind.FILE, mode, int(each.mtime) * 10**9)  # as each .pyc expects it
             if each.isreg() and (reader := archive.extractfile(each)):
                 if name in placeholders:
-                    reader = io.BytesIO(_relocated(reader.read(), *placeholders[name]))
+                    reader = io.BytesIO(_relocated(reader.read(), prefix.encode(), *placeholders[name]))
                 yield Member(entry, reader)
             elif each.isdir():
                 yield Member(msgspec.structs.replace(entry, kind=Kind.DIRECTORY))
@@ -164,10 +162,12 @@ def _placeholders(info: dict[str, str]) -> dict[str, tuple[str, str]]:
     return {each[-1]: (each[0], each[1]) if each[1:] else (_OLD_PLACEHOLDER, "text") for each in lines}
 
 
-def _relocated(content: bytes, placeholder: str, kind: str) -> bytes:
+def _relocated(content: bytes, new: bytes, placeholder: str, kind: str) -> bytes:
     """In a program, each string that names it keeps its length, so that nothing else moves."""
     old = placeholder.encode()
     if kind == "text":
-        return content.replace(old, _PREFIX)
+        return content.replace(old, new)
+    if len(new) > len(old):
+        raise refusal(f"A package was built for a folder whose name is shorter than {new.decode()}.")
     strings = re.compile(re.escape(old) + rb"[^\0]*(?=\0)")
-    return strings.sub(lambda found: found[0].replace(old, _PREFIX).ljust(len(found[0]), b"\0"), content)
+    return strings.sub(lambda found: found[0].replace(old, new).ljust(len(found[0]), b"\0"), content)

@@ -30,10 +30,12 @@ from tidepool.files.links import Links
 from tidepool.files.pack import Description, imply_directories
 from tidepool.model.errors import TidepoolError
 from tidepool.model.ids import Digest
-from tidepool.model.job_paths import OWN_SOFTWARE
+from tidepool.model.job_paths import DATA
+from tidepool.model.spec import DATA_ENTRY
 
 MADE_AT = 946_684_800 * 10**9  # of what has no time of its own: fixed, so that the bundle is always the same
 _INDEX = "index"
+_EDITION = 1  # raise it when a package would be laid out otherwise than in caches
 
 
 class Member(NamedTuple):
@@ -45,10 +47,10 @@ def made_file(path: str, content: bytes, mode: int = 0o644) -> Member:
     return Member(Entry(path.encode(), Kind.FILE, mode, MADE_AT), io.BytesIO(content))
 
 
-def command(name: str, module: str, function: str) -> Member:
+def command(prefix: str, name: str, module: str, function: str) -> Member:
     """A Python package's entry point."""
     lines = [
-        f"#!{OWN_SOFTWARE}/bin/python",
+        f"#!{prefix}/bin/python",
         "import sys",
         f"from {module} import {function.partition('.')[0]}",
         f'if __name__ == "__main__":\n    sys.exit({function}())\n',
@@ -132,9 +134,9 @@ class Layer:
 class Environment(Description):
     """Stands in for a `Packed`. Where two layers have the same path, the later one wins."""
 
-    def __init__(self, layers: list[Layer]) -> None:
+    def __init__(self, layers: list[Layer], prefix: str) -> None:
         links = {each.path: each.target for layer in layers for each in layer.entries if _is_link(each)}
-        real, owners = _RealPaths(links), dict[bytes, Entry]()
+        real, owners = _RealPaths(links, prefix), dict[bytes, Entry]()
         for layer in layers:
             owners |= {real(each.path): each for each in layer.entries if each.kind is not Kind.DIRECTORY}
         folders: dict[bytes, Entry] = {}
@@ -150,9 +152,15 @@ class Environment(Description):
         for layer in layers:
             files = (each for each in layer.entries if not _is_folder(each))
             layer = layer.without({each.path for each in files if owners[real(each.path)] is not each})
-            groups.append([real.entry(each) for each in layer.entries if not _is_folder(each)])
+            groups.append([_moved(each, real) for each in layer.entries if not _is_folder(each)])
             parts += layer.parts
             self._layers |= {part.digest: layer for part in layer.parts}
+        if prefix.startswith(f"{DATA}/"):
+            top = Entry(DATA_ENTRY.encode(), Kind.DIRECTORY, 0o755, MADE_AT)
+            groups = [
+                [top],
+                *([_moved(each, lambda path: top.path + b"/" + path) for each in group] for group in groups),
+            ]
         self.entries = [entry for group in groups for entry in group]
         if len(self.entries) > MAX_ENTRIES:
             raise tree.too_large(f"there are more than {MAX_ENTRIES:,} files")
@@ -168,8 +176,8 @@ class Environment(Description):
 class _RealPaths:
     """A package may put files in a folder that another has made a link, as `lib64` to `lib`."""
 
-    def __init__(self, links: dict[bytes, bytes]) -> None:
-        self._links, self._known = Links(self, links.get, OWN_SOFTWARE.encode()), {b"": b""}
+    def __init__(self, links: dict[bytes, bytes], prefix: str) -> None:
+        self._links, self._known = Links(self, links.get, prefix.encode()), {b"": b""}
 
     def __contains__(self, path: object) -> bool:
         return True  # a folder that is missing will be made
@@ -182,9 +190,10 @@ class _RealPaths:
         real = self._known[parent]
         return path if real == parent else posixpath.join(real, posixpath.basename(path))
 
-    def entry(self, entry: Entry) -> Entry:
-        target = self(entry.target) if entry.kind is Kind.HARD_LINK else entry.target
-        return replace(entry, path=self(entry.path), target=target)
+
+def _moved(entry: Entry, to: Callable[[bytes], bytes]) -> Entry:
+    target = to(entry.target) if entry.kind is Kind.HARD_LINK else entry.target
+    return replace(entry, path=to(entry.path), target=target)
 
 
 def _is_link(entry: Entry) -> bool:
@@ -196,7 +205,7 @@ def _is_folder(entry: Entry) -> bool:
 
 
 def key_of(what: object) -> str:
-    return blake3(msgspec.msgpack.encode(what)).hexdigest(16)
+    return blake3(msgspec.msgpack.encode((_EDITION, what))).hexdigest(16)
 
 
 def keep(file: Path, content: bytes) -> None:

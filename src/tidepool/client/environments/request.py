@@ -4,6 +4,7 @@ import os
 import re
 import sys
 from pathlib import Path
+from urllib.parse import unquote
 
 import msgspec
 import yaml
@@ -16,6 +17,7 @@ _FORGE = "conda-forge"
 _COMMENT = re.compile(r"(^|\s)#.*")
 _INCLUDE = re.compile(r"(?:-[rc]|--requirements?|--constraints?)[ =]*(.+)")
 _LOCAL = re.compile(r"(?:(?:-f|--find-links)[ =]*|[^@]*@ *)?(?:file:(?://)?)?([^;\[]+)")
+_CONDA_ADDRESS = re.compile(r"(.+)/(?:linux-64|noarch)/(.+)-(.+)-(.+)\.(?:conda|tar\.bz2)(?:#.*)?")
 _SOURCE_CODE = re.compile(r"-e|--editable|\.\.?/?(\[|$)|([^@]*@ *)?(git|hg|svn|bzr)\+")
 NO_BUILDS = "Nothing is compiled for the hosts: take such a package from conda-forge, or name a wheel of it."
 
@@ -43,11 +45,33 @@ def read_request(file: Path) -> Request:
     if file.suffix.lower() in (".yml", ".yaml"):
         request = _of_conda(file)
         _follow(request, request.pip, file.parent)
+    elif "@EXPLICIT" in (lines := _lines_of(file.read_bytes())):
+        request = _of_addresses(lines[lines.index("@EXPLICIT") + 1 :])
     else:  # with this Python's version, since its pins were made for it, and an `Executor` needs it
         request = Request([_FORGE], ["python={}.{}".format(*sys.version_info)], [f"-r {file.as_uri()}"])
         _follow(request, [f"-r {file}"], file.parent)
     request.seen += sorted(f"{name}={value}" for name, value in os.environ.items() if _is_index(name))
     return request
+
+
+def _of_addresses(lines: list[str]) -> Request:
+    """As `conda list --explicit` writes them."""
+    request = Request([], [], [])
+    for line in lines:
+        if not (named := _CONDA_ADDRESS.fullmatch(line)):
+            raise refusal(f"{line[:200]!r} is not the address of a conda package for Linux.")
+        request.channels += [named[1]] * (named[1] not in request.channels)
+        request.conda.append("{} =={} {}".format(*map(unquote, named.group(2, 3, 4))))
+    return request
+
+
+def _lines_of(content: bytes) -> list[str]:
+    """Only its ASCII matters here, and PowerShell writes that as UTF-16."""
+    return _meant(content.replace(b"\0", b"").decode("utf-8-sig", "ignore").splitlines())
+
+
+def _meant(lines: list[str]) -> list[str]:
+    return list(filter(None, (_COMMENT.sub("", line).strip() for line in lines)))
 
 
 def _is_index(variable: str) -> bool:
@@ -91,7 +115,7 @@ def _listed(value: list[str] | str) -> list[str]:
 
 
 def _follow(request: Request, lines: list[str], folder: Path) -> None:
-    for line in filter(None, (_COMMENT.sub("", line).strip() for line in lines)):
+    for line in _meant(lines):
         request.hashes += re.findall(r"--hash[ =]+sha256:(\w+)", line)
         if _SOURCE_CODE.match(line):
             raise refusal(f"{line[:200]!r} is source code. {NO_BUILDS} Your own modules can go as inputs.")
@@ -99,9 +123,7 @@ def _follow(request: Request, lines: list[str], folder: Path) -> None:
             content = file.read_bytes()
             if (mark := f"{file.resolve()} {blake3(content).hexdigest()}") not in request.seen:
                 request.seen.append(mark)
-                # uv is what reads it. Only its ASCII matters here, and PowerShell writes that as UTF-16.
-                text = content.replace(b"\0", b"").decode("utf-8-sig", "ignore")
-                _follow(request, text.splitlines(), file.parent)
+                _follow(request, _lines_of(content), file.parent)
         elif (local := _LOCAL.match(line)) and os.path.exists(path := folder / local[1].strip()):
             for each in sorted(path.glob("*.whl")) if path.is_dir() else [path]:
                 request.seen.append(f"{each} {each.stat().st_size} {each.stat().st_mtime_ns}")

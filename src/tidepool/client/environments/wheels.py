@@ -1,4 +1,4 @@
-"""Chooses wheels with uv, and reads each as it would be installed in /software."""
+"""Chooses wheels with uv, and reads each as it would be installed in a job."""
 
 import io
 import posixpath
@@ -26,7 +26,6 @@ from tidepool.client.environments.layers import MADE_AT, Layer, Member, command,
 from tidepool.client.environments.packages import GLIBC, Package, hash_of, local_file
 from tidepool.client.environments.request import NO_BUILDS, Request, refusal
 from tidepool.files.bundle import Entry, Kind
-from tidepool.model.job_paths import OWN_SOFTWARE
 
 _OLD_PLATFORMS = {17: "manylinux2014", 12: "manylinux2010", 5: "manylinux1"}
 
@@ -146,7 +145,7 @@ def _best_wheel(chosen: dict[str, Any], ranked: list[tags.Tag], hashes: list[str
     return max(allowed, key=lambda each: each[0])[1]
 
 
-def members(file: Path, site: str, name: str) -> Iterator[Member]:
+def members(file: Path, prefix: str, site: str, name: str) -> Iterator[Member]:
     headers = f"include/{site.split('/')[1]}/{name}"
     schemes = {"purelib": site, "platlib": site, "scripts": "bin", "headers": headers, "data": "."}
     with zipfile.ZipFile(file) as wheel:
@@ -158,9 +157,9 @@ def members(file: Path, site: str, name: str) -> Iterator[Member]:
                 folder = schemes[scheme]
             path = posixpath.normpath(f"{folder}/{path}")
             if top.endswith(".dist-info") and rest == "entry_points.txt":
-                yield from _commands(wheel.read(each).decode())
+                yield from _commands(prefix, wheel.read(each).decode())
             if folder == "bin":
-                python = f"#!{OWN_SOFTWARE}/bin/python".encode()
+                python = f"#!{prefix}/bin/python".encode()
                 yield made_file(path, re.sub(rb"\A#!python\S*\r?", python, wheel.read(each)), 0o755)
                 continue
             with wheel.open(each) as reader:
@@ -168,10 +167,10 @@ def members(file: Path, site: str, name: str) -> Iterator[Member]:
                 yield Member(Entry(path.encode(), Kind.FILE, mode, MADE_AT), reader)
 
 
-def _commands(listed: str) -> Iterator[Member]:
+def _commands(prefix: str, listed: str) -> Iterator[Member]:
     parser = ConfigParser(delimiters="=", interpolation=None, strict=False)
     parser.optionxform = str  # type: ignore[assignment, method-assign]
     parser.read_file(map(str.strip, io.StringIO(listed)))
     for group in filter(parser.has_section, ("console_scripts", "gui_scripts")):
         for point in (EntryPoint(name, value, group) for name, value in parser[group].items()):
-            yield command(point.name, point.module, point.attr)
+            yield command(prefix, point.name, point.module, point.attr)
