@@ -8,6 +8,7 @@ from random import Random
 from tidepool.broker.core import Settings
 from tidepool.model.fleet import CampusPlan, LabPlan, Offer
 from tidepool.model.platforms import ANYWHERE, Cpu, Platform
+from tidepool.model.process_limits import ProcessLimits
 from tidepool.model.spec import FEATURES, SNAPSHOTS, Resources
 from tidepool.policy.tuning import Tuning
 
@@ -43,6 +44,7 @@ class Desktop:
     platform: Platform = PLATFORM
     engine: Engine = Engine.PROVEN
     slot_memory: int = SLOT.memory
+    limits: ProcessLimits | None = None
     jobs_a_core: int = 0  # as a host of 0.5.1
 
     @property
@@ -55,6 +57,7 @@ class Desktop:
             self.labels,
             network_rate=self.network_rate,
             daily_writes=self.daily_writes,
+            limits=self.limits,
             jobs_a_core=self.jobs_a_core,
             features=_FEATURES[self.engine],
             platform=self.platform if self.engine is Engine.PROVEN else None,

@@ -31,6 +31,7 @@ class Program(Struct, frozen=True):
     results_seconds: float = 0.1  # to upload
     results_size: int = 1000
     grows_to: int = 0  # its size from half way
+    open_files: int = 0  # that its snapshots need
     uses: tuple[int, int] = (0, 0)  # of its `memory`, at first and from half way, if that is measured
 
     def spec(self, **options: Any) -> JobSpec:

@@ -33,6 +33,7 @@ from tidepool.model.job import (
 )
 from tidepool.model.limits import MAX_PAGE
 from tidepool.model.platforms import ANYWHERE
+from tidepool.model.process_limits import ProcessLimits
 from tidepool.model.reasons import LENT_ROOM
 from tidepool.model.spec import Bundle
 
@@ -195,7 +196,9 @@ class Worker:
 
     async def _execute(self) -> None:
         agent, run, program, random = self._agent, self.run, self.run.program, self._world.random
-        fails = agent.machine.fails_restores and self._world.oracle.bound_to(self._order.record)
+        limits = agent.machine.desktop.limits
+        refuses = agent.machine.fails_restores or (limits and limits.open_files < program.open_files)
+        fails = refuses and self._world.oracle.bound_to(self._order.record)
         if fails or (run.origin and agent.machine.trouble is Cause.CANNOT_RESTORE):
             self._world.note("a restore failed")
             run.met_a_broken_host, run.mishap = True, "its host cannot restore it"
@@ -271,6 +274,7 @@ class Worker:
             order.end,
             base=order.draft or order.base,
             platform=platform,
+            limits=ProcessLimits(run.program.open_files) if run.program.open_files and run.platform else None,
             use=ResourceUse(run.memory) if run.memory else None,
         )
         if order.parks:

@@ -1,6 +1,8 @@
 """An upgrade of the OS, while a job's snapshot is bound to the old release."""
 
 import os
+import subprocess
+import sys
 
 import msgspec
 
@@ -51,3 +53,25 @@ def test_a_job_in_a_container_resumes_on_the_new_release(up, tmp_path):
     world.run("wait", job)
     assert world.run("logs", job).stdout.split() == [str(number) for number in range(1, 61)]
     assert world.instances(job)[-1].resumed_from > 0
+
+
+def test_a_snapshot_waits_for_a_host_whose_limits_are_high_enough(up):
+    world = up()
+    counting = (
+        "ulimit -S -s 70000 -n 4096; exec 3000</dev/null; for n in $(seq 80); do echo $n; sleep 0.1; done"
+    )
+    job = world.submit("--checkpoint-every", "1s", "--", "bash", "-c", counting)
+    home = world.saved(job).host
+    world.run("hold", job)
+    few_files, small_stack = set(world.hosts) - {home}
+    for host, limit in ((few_files, "--nofile=2048"), (small_stack, f"--stack={8 << 20}:{64 << 20}")):
+        world.local("kill", host)
+        start = (sys.executable, "-m", "tidepool.cli", "local", "start", world.path, host)
+        subprocess.run(["prlimit", limit, *start], check=True)
+    world.local("kill", home)
+    world.run("release", job)
+    world.status(job, lambda view: "3,257 open files" in view.reason and "a stack limit of 68" in view.reason)
+    world.local("start", home)
+    world.run("wait", job)
+    assert world.run("logs", job).stdout.split() == [str(number) for number in range(1, 81)]
+    assert [each.host for each in world.instances(job)] == [home, home]

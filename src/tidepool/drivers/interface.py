@@ -37,6 +37,7 @@ from tidepool.files.cursor import Place
 from tidepool.model.ids import JobId
 from tidepool.model.job import Cause, Checkpoint, Outcome
 from tidepool.model.platforms import Platform
+from tidepool.model.process_limits import ProcessLimits
 from tidepool.model.spec import JobSpec, Resources
 
 OUT_OF_MEMORY = Outcome(Cause.LOST, detail="the host ran out of memory")
@@ -130,6 +131,7 @@ class Frozen(OutputPositions):
     virtual_files: Mapping[str, Extract] = field(default_factory=dict)  # `memory/NAME` or `host/HASH`
     reads: str = ""  # if known. Between two snapshots that have the same, the job read from no disk.
     essentials: Mapping[str, Pieces] = field(default_factory=dict)  # copies of what a restore itself reads
+    limits: ProcessLimits | None = None  # that a restore needs
 
 
 class Declined(Exception):

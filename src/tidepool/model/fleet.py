@@ -9,6 +9,7 @@ from tidepool.model.flavours import Flavour
 from tidepool.model.ids import Address, CampusName, HostName, JobId, LabName, RunId
 from tidepool.model.job import JobRecord
 from tidepool.model.platforms import Platform
+from tidepool.model.process_limits import ProcessLimits
 from tidepool.model.spec import SNAPSHOTS, JobSpec, Resources
 
 GBIT = 125_000_000
@@ -134,6 +135,7 @@ class Offer(Struct, frozen=True):
     is_diskless: bool = False  # its folder is in memory, so its copies never count as saved
     # For displaced jobs: see sharing.py. With 1 they share only memory, and with 0 nothing.
     jobs_a_core: int = 0
+    limits: ProcessLimits | None = None  # its hard ones, if it says
 
     @property
     def snapshot_platform(self) -> Platform | None:
@@ -145,6 +147,15 @@ class Offer(Struct, frozen=True):
             return ""
         own = self.snapshot_platform
         return own.lacks(saved) if own else "a working snapshot engine"
+
+    def lacks_limits(self, record: JobRecord) -> str:
+        """For the job's saved snapshot, or its draft."""
+        saved, draft = record.saved, record.draft_proposal
+        if self.limits is None:
+            return ""
+        return self.limits.lacks(saved.limits if saved else None) or self.limits.lacks(
+            draft.limits if draft else None
+        )
 
     def can_run(self, job: Requirements) -> bool:
         return (

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from tidepool.model.errors import Code, Subcode, TidepoolError
 from tidepool.model.ids import CampusName, Digest, HostName, JobId, Ticket, UserName
 from tidepool.model.platforms import Platform
+from tidepool.model.process_limits import ProcessLimits
 from tidepool.model.reasons import Reason
 from tidepool.model.spec import Bundle, Resources
 
@@ -239,6 +240,7 @@ class Proposal(Struct, frozen=True):
     platform: Platform | None = None  # that a snapshot is bound to; None for a checkpoint of files
     use: ResourceUse | None = None
     step_size: int = 0  # on the wire, for a host that has the capture before it.
+    limits: ProcessLimits | None = None  # that a snapshot needs of its next host
 
 
 class Ending(Struct, frozen=True):
@@ -260,6 +262,8 @@ class Saved(Struct, frozen=True):
     mac: str = ""  # of the job, the checkpoint, its end and its output
     platform: Platform | None = None  # as in its proposal
     output: Output | None = None  # at the safe point; set once the job's end has committed more
+    limits: ProcessLimits | None = None  # as in its proposal
+    taken_on: HostName = ""  # which has rehearsed it, if it is a snapshot
 
     @property
     def captured_at(self) -> float:

@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import os
+import resource
 import time
 from collections.abc import Callable
 from math import inf
@@ -16,6 +17,7 @@ from tidepool.drivers.snapshot.runtime import SnapshotRuntime
 from tidepool.engine import building
 from tidepool.model.errors import TidepoolError
 from tidepool.model.fleet import Offer
+from tidepool.model.process_limits import ProcessLimits
 from tidepool.model.spec import SNAPSHOTS
 
 log = logging.getLogger(__name__)
@@ -47,7 +49,9 @@ class Offering:
             self._retry_seconds = min(2 * self._retry_seconds, LONGEST_RETRY_SECONDS)
         else:
             features = (*self._without.features, SNAPSHOTS)
-            self._latest = replace(self._without, features=features, platform=this_platform())
+            self._latest = replace(
+                self._without, features=features, platform=this_platform(), limits=_hard_limits()
+            )
             self._retry_at, self._retry_seconds = inf, LOOK_SECONDS
         return self._latest
 
@@ -64,6 +68,11 @@ class Offering:
             is_due = time.monotonic() >= self._retry_at or _signs() != self._signs
             if is_due and await self.prove() != before:
                 on_change(self._latest)
+
+
+def _hard_limits() -> ProcessLimits:
+    kinds = resource.RLIMIT_NOFILE, resource.RLIMIT_STACK
+    return ProcessLimits(*(resource.getrlimit(kind)[1] % 2**63 for kind in kinds))  # no limit is -1
 
 
 def _signs() -> list[int]:

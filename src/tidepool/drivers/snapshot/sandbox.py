@@ -27,6 +27,7 @@ from tidepool.engine.source import NoEngine
 from tidepool.model.job import Cause, Outcome
 from tidepool.model.job_paths import SCRATCH_FOLDERS
 from tidepool.model.platforms import Platform
+from tidepool.model.process_limits import ProcessLimits
 
 ANSWER_SECONDS = 300.0  # part of a dump runs in the job, at its idle priority
 HUNG_SECONDS = 270.0  # see engine/edits/hooks.h
@@ -121,8 +122,10 @@ class SnapshotSandbox(Life[SnapshotRun]):
                 f'The engine could not save it: {text}. If that lasts, try checkpoint = "exit".', output
             )
         virtual_files = self._host_files.extracts | self._memory.extracts
+        open_files, stack, text = f"{text} ".split(" ", 2)
+        limits, text = ProcessLimits(int(open_files), int(stack)), text.strip()
         reads, essentials, self._essentials = text and f"{text} {machine.pid_era()}", self._essentials, {}
-        return Frozen(output.stdout, output.stderr, self._platform, virtual_files, reads, essentials)
+        return Frozen(output.stdout, output.stderr, self._platform, virtual_files, reads, essentials, limits)
 
     async def _hold(self) -> tuple[str, str]:
         try:

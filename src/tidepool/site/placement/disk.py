@@ -3,8 +3,9 @@
 from collections.abc import Sequence
 from itertools import chain, islice
 
-from tidepool.model.fleet import disk_with_copy, shared_disk
+from tidepool.model.fleet import disk_with_copy, fixed_disk, shared_disk
 from tidepool.model.job import Proposal
+from tidepool.model.sharing import peak_memory
 from tidepool.model.spec import Resources
 from tidepool.site.fleet import Host
 from tidepool.site.job import Job
@@ -33,6 +34,15 @@ def lacks_disk_to_capture(job: Job, runner: Host) -> bool:
         return False
     instance = job.instance_on(runner)
     return bool(instance and instance.trouble and not instance.is_declined and job.spec.snapshots)
+
+
+def is_too_small_to_capture(job: Job, host: Host) -> bool:
+    """By what it has used so far, its next snapshot could fit in neither the memory nor the disk there."""
+    record, peak = job.record, peak_memory(job.record)
+    if not (peak and job.spec.snapshots and host.offer):
+        return False
+    files = record.use.peak_disk if record.use else 0
+    return files + peak > host.offer.total.disk - fixed_disk(job.spec) + max(host.spare_memory - peak, 0)
 
 
 def disk_to_restore(job: Job, host: Host, holders: Sequence[Host]) -> int:

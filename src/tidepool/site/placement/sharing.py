@@ -7,7 +7,12 @@ from math import inf
 from tidepool.model.sharing import fits_by_sharing, unused_memory
 from tidepool.site.fleet import Host, Lab
 from tidepool.site.job import Job, RunPhase
-from tidepool.site.placement.disk import can_fetch, is_cramped_by_copy, room_beside_copy
+from tidepool.site.placement.disk import (
+    can_fetch,
+    is_cramped_by_copy,
+    is_too_small_to_capture,
+    room_beside_copy,
+)
 from tidepool.site.placement.runners import journey_seconds
 from tidepool.site.placement.scoring import fetch_seconds, is_closing, labs_for, throttled
 from tidepool.site.state import CampusState
@@ -78,6 +83,7 @@ class SharedPlacement:
         loss = tuning.closing_loss_seconds * is_closing(state, lab) + throttled(state, job, host)
         loss += tuning.power_off_loss_seconds * state.detector.may_be_off(lab)
         loss += tuning.failure_loss_seconds * (host in state.health.failed_on(job))
+        loss += tuning.stranding_loss_seconds * is_too_small_to_capture(job, host)
         if holders and host not in holders:
             loss += _backlog(lab) + fetch_seconds(state, job, host)
             loss += min(journey_seconds(state, job, holders, lab), tuning.failure_loss_seconds)

@@ -166,7 +166,9 @@ def fate_of(runner: Host) -> str:
 
 def _suitable_host(job: Job, state: CampusState) -> str:
     """For a job that no host in touch could run."""
-    lacks = {offer.lacks(job.platform) for offer in _offers_in_touch(job, state)}
+    lacks = {
+        offer.lacks(job.platform) or offer.lacks_limits(job.record) for offer in _offers_in_touch(job, state)
+    }
     others = (
         "" if "" in lacks or not lacks else f", and the hosts in touch lack {' or '.join(sorted(lacks)[:3])}"
     )

@@ -415,8 +415,10 @@ class Health:
         if failed_hosts.issuperset(eligible):
             return True
         untried = {host.name for host in eligible if host not in failed_hosts}
-        if last.outcome.cause is Cause.CANNOT_RESTORE and untried.intersection(job.record.former_holders):
-            return False  # one of those took the snapshot, and has rehearsed it
+        saved = job.record.saved  # 0.5.1 did not say which of its former holders took it
+        rehearsers = [saved.taken_on] if saved and saved.taken_on else job.record.former_holders
+        if last.outcome.cause is Cause.CANNOT_RESTORE and untried.intersection(rehearsers):
+            return False
         return self._are_enough(failed_hosts, LABS_TO_BLAME[last.kind], eligible)
 
     def blame(self, job: Job) -> None:

@@ -225,6 +225,8 @@ class Changes:
                     record.id, proposal.checkpoint, proposal.end, proposal.output, proposal.platform
                 ),
                 proposal.platform,
+                limits=proposal.limits,
+                taken_on=record.runner.host if record.runner else "",
             ),
             holders=save.holders,
             former_holders=(),

@@ -56,6 +56,15 @@ class Confinement(Part):
         limit(process.pid)
 
 
+def limits_needed(job: Job) -> str:
+    """Of a host that restores it: its open files and its stack. See engine/edits/limits.toml."""
+    highest = max((each.number for process in job.living for each in process.descriptors), default=0)
+    stacks = (
+        read(f"/proc/{each.pid}/limits").partition("Max stack size")[2].split()[0] for each in job.living
+    )
+    return f"{highest + 1 + _ENGINES_DESCRIPTORS} {max(map(int, filter(str.isdigit, stacks)), default=0)}"
+
+
 def limit(pid: int) -> None:
     """Leaves the engine its room, which a job that is at its own limits would otherwise have taken."""
     ours = {kind: resource.getrlimit(kind)[1] for kind in (resource.RLIMIT_NOFILE, resource.RLIMIT_NPROC)}
