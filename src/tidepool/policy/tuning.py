@@ -104,6 +104,7 @@ class Tuning(Struct, frozen=True, forbid_unknown_fields=True):
     # A displaced job shares a host if that costs less than the wait for a slot. See journal/sharing-hosts.md.
     shared_memory_loss_seconds: float = 10.0
     shared_cores_loss_seconds: float = 60.0
+    most_jobs_slowed: float = 1.01  # by one that comes to share cores, in whole jobs' speed
     longest_sharing_loss_seconds: float = 3000.0  # that beats having no slot in sight. With 0, none shares.
     usual_size: int = 3 << 30  # of a job that has not yet been captured
     usual_delta: int = 400 << 20

@@ -57,7 +57,9 @@ class SharedPlacement:
         unused = own + host.unused_memory + sum(host.booked_unused.values())
         unused = max(unused - host.offer.total.memory // SLACK_SHARE, 0)
         unused *= not job.run.needs_all_its_memory
-        return fits_by_sharing(job.record.needs, job.spec, host.offer, host.unbooked, unused)
+        if not fits_by_sharing(job.record.needs, job.spec, host.offer, host.unbooked, unused):
+            return False
+        return _jobs_slowed(job, host) <= self._state.tuning.most_jobs_slowed
 
     def _suits(self, job: Job, host: Host, holders: Sequence[Host], barred: Callable[[Host], bool]) -> bool:
         state = self._state
@@ -95,10 +97,20 @@ class SharedPlacement:
         tuning, needs, free = self._state.tuning, job.record.needs, host.unbooked.free
         spare = host.spare_memory + free.memory - host.room.free.memory + sum(host.booked_unused.values())
         loss = tuning.shared_memory_loss_seconds * (1 + min((needs.memory - own) / max(spare, 1), 2))
-        short = max(needs.cores - free.cores, 0)
-        return loss + (
-            tuning.shared_cores_loss_seconds * (1 + short / host.offer.total.cores) if short else 0
-        )
+        if slowed := _jobs_slowed(job, host):
+            loss += tuning.shared_cores_loss_seconds * (slowed + max(-free.cores, 0) / host.offer.total.cores)
+        return loss
+
+
+def _jobs_slowed(job: Job, host: Host) -> float:
+    """The speed that it and the host's jobs would lose together. One that waits loses all of its own."""
+    assert host.offer is not None
+    lent, free, cores = host.offer.total.cores, host.unbooked.free.cores, job.record.needs.cores
+    if cores <= free:
+        return 0.0
+    present = (name for name, each in host.holdings.items() if each.instance and not each.instance.ending)
+    jobs = len({*present, *host.bookings})
+    return (jobs + 1) * (1 - lent / (lent - free + cores)) - jobs * (1 - lent / max(lent - free, lent))
 
 
 def _backlog(lab: Lab) -> float:

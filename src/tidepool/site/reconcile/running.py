@@ -21,7 +21,7 @@ from tidepool.site.reconcile.moves import (
     last_save_due,
     most_output,
     move_from_cut_off,
-    move_from_shared_cores,
+    move_from_shared_host,
     move_from_small_host,
     needs_newer_save,
     stops_soon,
@@ -102,7 +102,7 @@ class Running:
         may_move = saved and is_at_work and (job.run.leaves_for or job.run.candidate or not is_unsaved)
         move = None
         if may_move and not is_stopping:
-            move = wanted_move(job, runner, state) or move_from_shared_cores(job, instance, state)
+            move = wanted_move(job, runner, state) or move_from_shared_host(job, runner, instance, state)
         if is_at_work and not is_stopping:
             move = move_from_small_host(job, runner, instance, state) or move
         move = move_from_cut_off(job, runner, has_ended, state) or move
