@@ -6,6 +6,7 @@ from dataclasses import dataclass, replace
 from itertools import pairwise
 
 from drills.history.evidence import DEATHS, Evidence, Outage, holders_of
+from drills.history.sharing import departures
 from drills.history.testimony import Attempt, Hold
 from drills.record import Json, Probe, Submit
 from drills.scenario import ON_VAULTS, Action
@@ -107,9 +108,9 @@ def service_returns_in_time(run: Evidence) -> Iterator[str]:
 def no_healthy_job_is_interrupted(run: Evidence) -> Iterator[str]:
     """Each instance that was lost has a fault on its own host that explains it, or was held by its owner.
 
-    Or it moved to give its slot to a job that was waiting for one, or into memory.
+    Or it moved to give its slot to a job that was waiting for one, or into memory, or off a host that it shared.
     """
-    moved = [*_exchanges(run), *_moves_into_memory(run)]
+    moved = [*_exchanges(run), *_moves_into_memory(run), *departures(run)]
     for job, instances in run.instances.items():
         for instance in instances[:-1]:
             host, ended = instance["host"], instance["ended_at"]

@@ -117,6 +117,10 @@ class Evidence:
         return self._outages_by_node.get(node, [])
 
     @cached_property
+    def instances_on(self) -> dict[str, list[Json]]:
+        return grouped((each for own in self.instances.values() for each in own), lambda each: each["host"])
+
+    @cached_property
     def saves(self) -> dict[str, dict[int, Status]]:
         """By job and in the order of their numbers, each saved checkpoint as it was first shown."""
         found: dict[str, dict[int, Status]] = {job: {} for job in self.statuses}

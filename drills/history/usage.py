@@ -5,6 +5,7 @@ from collections.abc import Iterator
 
 from drills.history.disruption import STALL_SECONDS, on_servers
 from drills.history.evidence import Evidence, grouped
+from drills.history.sharing import least_speed
 from drills.history.testimony import Charged
 from drills.record import Submit
 
@@ -41,9 +42,10 @@ def _watched_work(run: Evidence, job: str) -> Iterator[float]:
         facts = (line.facts for line in printed.get(instance["epoch"], ()))
         if times := [float(each["time"]) for each in facts if "time" in each]:
             since, until = max(times[0], instance["started_at"]), times[-1]
+            speed = least_speed(run, instance)
             faults = [*on_servers(run), *run.outages_of(instance["host"])]
             for fault in sorted(faults, key=lambda fault: fault.begins):
                 if fault.overlaps(since - STALL_SECONDS, until):
-                    yield max(0.0, fault.begins - since)
+                    yield speed * max(0.0, fault.begins - since)
                     since = max(since, fault.ends + STALL_SECONDS)
-            yield max(0.0, until - since)
+            yield speed * max(0.0, until - since)

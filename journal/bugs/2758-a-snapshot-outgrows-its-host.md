@@ -29,3 +29,9 @@ What is left is a snapshot that exceeds even that. See `tests/site/test_site_las
 The limit of an hour was taken out, in the fault simulation. A job of two hours was offered a larger host after 110 minutes. It was moved, began again, and ended after 13,810 s. With the limit it ends after 7,210 s.
 The pool does not know how near its end a job is, so that would turn a possible loss of any size into a certain one. It was not kept.
 What would work is a capture that streams to a peer with no copy on the runner. The rehearsal needs the whole snapshot there, and it was not built.
+
+## Placing by recorded needs
+
+A restore now avoids a host where the job's recorded peaks of memory and disk would not fit (`test_a_restore_passes_over_a_host_on_which_its_next_snapshot_would_not_fit`).
+That was expected to end this bug, and does not. The expected failure's job is new and never saved, so nothing is recorded of it, and the small host is the only one lent.
+It would pass if such a job were refused that host, but it would then stand still for the hour in which it now works, and most such jobs fit. Only a capture that streams to a peer ends it.

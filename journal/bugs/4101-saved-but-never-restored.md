@@ -1,6 +1,6 @@
 # 4101: Nothing showed that a snapshot restores before it was called saved
 
-State: partly fixed.
+State: fixed.
 
 **Found by** independent testing of snapshots: one lost host cost saved jobs all their work.
 
@@ -28,6 +28,14 @@ A rehearsal speaks only for its own host. Another of that platform may allow few
 - **A sound lab was benched** once three of its hosts had refused that one job. A refused restore now counts against a lab only if the host has failed another submission too. The cost is that a lab which can restore nothing is benched one job later.
 - **The job was held after six labs,** though the host that had rehearsed the snapshot was only off. It now waits for that host or another former holder, for up to 16 hours, and tries the others meanwhile.
 
-**Open.** The record keeps 16 former holders, and each failed restore adds one. So in a large pool the job is still held, with its checkpoint. Nothing records what a snapshot needs: that takes new fields in the proposal, the offer and the ledger, and was not built.
+That was not enough in a large pool. The record keeps 16 former holders and each failed restore adds one, so the host that had taken the snapshot was forgotten. Two facts are now recorded with each save.
 
-**Tests.** `tests/site/test_site_unlike_limits.py`, with an expected failure.
+| Fact | Gain by itself |
+|---|---|
+| The limits on open files and stack that the snapshot needs. Process 1 reads them in the pause, and hosts offer their hard ones. | Among 24 scripted hosts of which two suit, no restore fails, and `status` names the limit. On a real pool, hosts with 2,048 files or 64 MB of stack were passed over. |
+| The host that took it | A job that hosts refuse for any other reason is not held while that host is untried. The old expected failure passes by this alone, unchanged. |
+
+The limits are not part of the platform, which is under the root hash and the save's MAC: no stored checkpoint changes, and a wrong limit can only cost time. A host of 0.5.1 offers none, and is tried.
+A job that is started with `--resume` or `rerun` has none recorded until its first save.
+
+**Tests.** `tests/site/test_site_unlike_limits.py`, and `test_a_snapshot_waits_for_a_host_whose_limits_are_high_enough` in `tests/acceptance/test_unlike_hosts.py`.

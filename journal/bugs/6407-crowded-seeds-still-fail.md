@@ -73,3 +73,8 @@ Another 10,000 on one commit were meant to run, with the same options. A seed ta
 ## With today's agents
 
 Crowded seed 2609 then failed in this way too. A new holder's whole copy is now hastened whatever the job's delta, and it passes ([plan-of-copies](../plan-of-copies.md#only-todays-hosts)). 98002603 and 99000225 still fail.
+
+## On the plan of copies
+
+The plan says which copies are wanted, and both seeds want the right ones, so it changes neither. In 99000225 the first save of 96 MiB shares a relay with jobs that ask for a save every few seconds.
+Its rate swings between 0.9 and 9 MB/s, since its band never rises with its wait, and its second copy is on its way when the time is up. Ageing the bands was not tried. 98002603 needs 160 s of its uplink in any order.

@@ -68,7 +68,7 @@ from tests.history.sound_run import (
     vault_hit,
 )
 from tidepool.host.core.stops import MOVING_INTO_MEMORY
-from tidepool.model.reasons import GAVE_ITS_SLOT
+from tidepool.model.reasons import GAVE_ITS_SLOT, LEFT_SHARED_HOST
 
 INNOCENT = {
     "as it is": {},
@@ -295,6 +295,17 @@ def test_a_job_that_rewrites_much_may_move_into_memory_once(rate, ends, findings
     changes = {
         "submit": Submit(0, "ada", "batch0", "standard", (), "1", ["1"], "", rate, at=0.5),
         "history": History("1", lives, at=32),
+    }
+    assert len(list(disruption.no_healthy_job_is_interrupted(evidence(changes)))) == findings
+
+
+@pytest.mark.parametrize(("neighbours_host", "gap", "findings"), [("d1", 0, 0), ("c1", 0, 1), ("d1", 5, 1)])
+def test_a_restored_job_may_move_off_a_host_that_it_shares(neighbours_host, gap, findings):
+    shared = instance(2, "d1", 1, 2) | {"ended": LEFT_SHARED_HOST, "ended_at": 25}
+    lives = [instance(1, "a1", 0, 1), shared, instance(3, "b1", 2, 2) | {"started_at": 25 + gap}]
+    changes = {
+        "history": History("1", lives, at=32),
+        "neighbour": History("2", [instance(1, neighbours_host, 0, 0) | {"ended_at": 30}], at=32),
     }
     assert len(list(disruption.no_healthy_job_is_interrupted(evidence(changes)))) == findings
 

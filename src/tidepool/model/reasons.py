@@ -7,6 +7,7 @@ an instance ended, its code is the value of that `Cause`.
 from enum import StrEnum
 
 GAVE_ITS_SLOT = "moved to give its slot to a job that had lost its host"  # how an instance ended
+LEFT_SHARED_HOST = "moved to a slot of its own"  # likewise
 
 
 class Reason(StrEnum):
