@@ -108,7 +108,7 @@ def service_returns_in_time(run: Evidence) -> Iterator[str]:
 def no_healthy_job_is_interrupted(run: Evidence) -> Iterator[str]:
     """Each instance that was lost has a fault on its own host that explains it, or was held by its owner.
 
-    Or it moved to give its slot to a job that was waiting for one, or into memory, or off a host that it shared.
+    Or it moved: to give its slot to a job that was waiting for one, into memory, or off a shared host.
     """
     moved = [*_exchanges(run), *_moves_into_memory(run), *departures(run)]
     for job, instances in run.instances.items():
