@@ -111,14 +111,14 @@ def _reclaim_once(count: int, megabytes: int, is_busy: bool) -> Taken:
 
 def _down(client: Client, job: JobId, reclaimed_at: float, stopped_at: float) -> float:
     """Output commits with its checkpoint, so a step that was repeated would bear a later time."""
-    wait_until(
-        "its return", lambda: (view := client.status(job)).epoch > 1 and view.state is JobState.RUNNING
-    )
-    number = client.status(job).saved_checkpoint
-    time.sleep(0.5)
-    client.save(job)
-    wait_until("its next save", lambda: client.status(job).saved_checkpoint > number)
-    lines = [tuple(map(float, line.split())) for line in b"".join(client.logs(job)).splitlines()]
+
+    def with_later_steps() -> list[tuple[float, ...]] | None:
+        if (view := client.status(job)).epoch > 1 and view.state is JobState.RUNNING:
+            client.save(job)
+        lines = [tuple(map(float, line.split())) for line in b"".join(client.logs(job)).split(b"\n")[:-1]]
+        return lines if lines and lines[-1][1] > stopped_at else None
+
+    lines = wait_until("its return", with_later_steps, every=1.0, seconds=60)
     require([line[0] for line in lines] == list(range(1, len(lines) + 1)), "each step is there once")
     last, first = next(pair for pair in itertools.pairwise(lines) if pair[1][1] > stopped_at)
     require(last[1] > reclaimed_at - 0.1, f"no step was repeated (of {reclaimed_at - last[1]:.2f} s)")
