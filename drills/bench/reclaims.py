@@ -7,6 +7,7 @@
 
 import itertools
 import os
+import signal
 import statistics
 import subprocess
 import sys
@@ -33,7 +34,8 @@ from tidepool.model.spec import JobSpec
 from tidepool.model.views import Role
 
 MIB = 1 << 20
-REPEATS = 5
+REPEATS = 3
+BUSY_SECONDS = 5.0
 # It computes without a break, rewrites its memory, and prints each step with both of its clocks.
 STEPPER = """
 import itertools, os, sys, time
@@ -72,7 +74,7 @@ def stepper(megabytes: int) -> JobSpec:
 
 
 def steps() -> None:
-    """The owner's programs are busy loops, one for each of the two cores that the host may use."""
+    """The owner's programs are busy loops, one for each of the two cores that the host may use, for 5 s."""
     for jobs, megabytes, is_busy in ((1, 1024, False), (4, 128, False), (1, 64, True), (4, 32, True)):
         taken = [_reclaim_once(jobs, megabytes, is_busy) for _ in range(REPEATS)]
         title = f"{jobs} of {megabytes} MB, {'every core busy' if is_busy else 'a quiet machine'}"
@@ -91,7 +93,7 @@ def _reclaim_once(count: int, megabytes: int, is_busy: bool) -> Taken:
             _pin(pid_of(pool, node), cores[:2] if node == host else cores[2:] or cores)
         stack.callback(os.sched_setaffinity, 0, cores)
         os.sched_setaffinity(0, cores[2:] or cores)
-        workers = _workers(pool, host)
+        workers, work = _workers(pool, host), pool.folder(host) / "data/work"
         require(len(workers) == count, "every job is at work")
         loops = [stack.enter_context(_busy_loop(core)) for core in cores[:2] if is_busy]
         time.sleep(1)
@@ -99,9 +101,12 @@ def _reclaim_once(count: int, megabytes: int, is_busy: bool) -> Taken:
         with subprocess.Popen(_reclaim(pool, host), stdout=subprocess.DEVNULL):
             wait_until("the stop", lambda: not any(map(_can_run, workers)), every=0.002)
             stopped, stopped_at = time.monotonic() - began, time.time()
-        wait_until("the jobs to go", lambda: not any((pool.folder(host) / "data/work").glob("*/stdout")))
+        time.sleep(BUSY_SECONDS * is_busy)
+        share = (_ran(loops) - before) / (2 * (time.monotonic() - began))
+        for loop in loops:
+            os.kill(loop, signal.SIGKILL)
+        wait_until("the jobs to go", lambda: not any(work.glob("*/stdout")), seconds=90)
         gone = time.monotonic() - began
-        share = (_ran(loops) - before) / (2 * gone)
         stack.close()
         # A job that hardly gets the CPU may have made its last step some time ago.
         return Taken(

@@ -2,7 +2,9 @@
 
 import asyncio
 import logging
+import threading
 from collections.abc import Callable, Coroutine
+from functools import partial
 from math import inf
 from pathlib import Path
 from typing import Any, assert_never
@@ -125,7 +127,7 @@ class Agent:
         self._tasks: set[asyncio.Task[None]] = set()
         self._alarm: asyncio.Task[None] | None = None
         self._alarm_at = inf
-        self._vacating: asyncio.Task[None] | None = None
+        self._vacated: threading.Event | None = None  # while it has jobs after a reclaim
         self._over = False
         self.spawn(self._clock.keep_ticking())
         self.spawn(self._keep_asking_if_removed())
@@ -227,8 +229,8 @@ class Agent:
                     self.tell(events.CopyDamaged(job, checkpoint))
         if isinstance(event, events.Lending):
             self.link.set_present(event.serving)
-            if self._core.vacating and not self._vacating:
-                self._vacating = self.spawn(self._vacate())
+        if self._vacated or isinstance(event, events.Lending):
+            self._follow_vacating()
         if not isinstance(event, events.SafePoint):
             self._divide_disk()
         self._set_alarm()
@@ -321,12 +323,13 @@ class Agent:
                 self._alarm.cancel()
             self._alarm_at, self._alarm = moment, self.spawn(self._wake(moment))
 
-    async def _vacate(self) -> None:
-        while self._core.vacating:
-            await put_owner_first(
-                lambda: self._core.vacating > 0, lambda: self.tell(events.MemoryWanted()), self._throttle.up
-            )
-        self._vacating = None
+    def _follow_vacating(self) -> None:
+        if self._core.vacating and not self._vacated:
+            self._vacated, give_back = threading.Event(), partial(self.tell, events.MemoryWanted())
+            self.spawn(put_owner_first(self._vacated, give_back, self._throttle.up))
+        elif self._vacated and not self._core.vacating:
+            self._vacated.set()
+            self._vacated = None
 
     async def _count_error(self, job: JobId, error: Exception) -> None:
         with self._mishaps.containing(job, "deciding for its instance"):

@@ -19,8 +19,8 @@ class Headroom:
 
     def __init__(self, proc: Path = Path("/proc")) -> None:
         self._proc = proc
-        self._total = self._counts("meminfo")["MemTotal:"] << 10
-        self._swapped = self._counts("vmstat").get("pswpout", 0)
+        self._total = _count(read(f"{proc}/meminfo"), "MemTotal:") << 10
+        self._swapped = _count(read(f"{proc}/vmstat"), "pswpout")
         self._limited = []
         for folder, files in _cgroups_around():
             texts = (read(f"{folder}/{name}").strip() for name in files[0])
@@ -30,18 +30,18 @@ class Headroom:
 
     def spare(self) -> int:
         """Nothing, once the machine has begun to swap: the kernel may do that before its cache is gone."""
-        if self._counts("vmstat").get("pswpout", 0) > self._swapped:
+        if _count(read(f"{self._proc}/vmstat"), "pswpout") > self._swapped:
             return 0
-        spare = (self._counts("meminfo")["MemAvailable:"] << 10) - _reserve(self._total)
+        spare = (_count(read(f"{self._proc}/meminfo"), "MemAvailable:") << 10) - _reserve(self._total)
         for folder, limit, use, cached in self._limited:
-            counts = self._counts(folder / "memory.stat")
-            taken = int(read(f"{folder}/{use}") or 0) - sum(counts.get(name, 0) for name in cached)
+            counts = read(f"{folder}/memory.stat")
+            taken = int(read(f"{folder}/{use}") or 0) - sum(_count(counts, name) for name in cached)
             spare = min(spare, limit - taken - _reserve(limit))
         return max(spare, 0)
 
-    def _counts(self, file: str | Path) -> dict[str, int]:
-        rows = map(str.split, read(str(self._proc / file)).splitlines())
-        return {row[0]: int(row[1]) for row in rows}
+
+def _count(lines: str, name: str) -> int:
+    return sum(map(int, f"\n{lines}".partition(f"\n{name} ")[2].split(maxsplit=1)[:1]))
 
 
 def _reserve(total: int) -> int:

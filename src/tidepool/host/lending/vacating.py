@@ -7,6 +7,7 @@ import os
 import threading
 import time
 from collections.abc import Callable
+from functools import partial
 from pathlib import Path
 
 from tidepool.drivers.sandbox.guards import host_memory
@@ -16,26 +17,25 @@ from tidepool.host.lending.throttle import Lane
 
 log = logging.getLogger(__name__)
 
-LOOK_SECONDS = (0.005, 0.05)  # least and most
+# Between looks. On a busy machine, twenty a second would take all the CPU that saving gets.
+LOOK_SECONDS = (0.005, 0.5)
 HALTING_SECONDS = 0.1  # for which the agent keeps its priority, to stop the jobs
 TRAFFIC_SECONDS = 0.5
 BUSY_RATE = 1 << 20  # of the owner's own uploads, in bytes a second
 WIRE_OVERHEAD = 1.1
 
 
-async def put_owner_first(is_vacating: Callable[[], bool], give_back: Callable[[], None], up: Lane) -> None:
-    """Returns once nothing is left. `give_back` is called when the owner needs the memory."""
-    loop, over = asyncio.get_running_loop(), threading.Event()
-    # A thread of its own, since the loop may be waiting for the CPU when memory runs short.
-    watch = asyncio.ensure_future(
-        asyncio.to_thread(_watch, over, lambda: loop.call_soon_threadsafe(give_back), up)
-    )
+async def put_owner_first(over: threading.Event, give_back: Callable[[], None], up: Lane) -> None:
+    """Until `over` is set, or the owner needs the memory, when it calls `give_back`.
+
+    It has a thread, since the loop may be waiting for the CPU when memory runs short.
+    """
     try:
-        while is_vacating() and not watch.done():
-            await asyncio.wait([watch], timeout=LOOK_SECONDS[1])
+        await asyncio.to_thread(
+            _watch, over, partial(asyncio.get_running_loop().call_soon_threadsafe, give_back), up
+        )
     finally:
         over.set()
-    await watch
 
 
 def _watch(over: threading.Event, give_back: Callable[[], object], up: Lane) -> None:
@@ -44,10 +44,11 @@ def _watch(over: threading.Event, give_back: Callable[[], object], up: Lane) -> 
     try:
         headroom, traffic = Headroom(), _Traffic(up)
         while (spare := headroom.spare()) > 0:
-            if time.monotonic() >= lower_at:
+            if (left := lower_at - time.monotonic()) <= 0:
                 priority.lower()
+                lower_at, left = time.monotonic() + most, most
             up.is_held = traffic.is_owners()
-            if over.wait(min(max(host_memory.seconds_to_fill(spare, os.cpu_count() or 1), least), most)):
+            if over.wait(min(max(host_memory.seconds_to_fill(spare, os.cpu_count() or 1), least), left)):
                 return
         log.info("The owner needs the memory, so the jobs go unsaved")
     except OSError as error:

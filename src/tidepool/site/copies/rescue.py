@@ -12,7 +12,7 @@ from tidepool.site.job import Job
 from tidepool.site.services.detector import Verdict
 from tidepool.site.state import CampusState
 
-LEAST_HALTED_SECONDS = 60.0  # for a reclaimed job's last capture, however little work that holds
+LEAST_HALTED_SECONDS = 300.0  # for a last capture with little work in it, which a busy owner may hold up
 
 
 def rescue(state: CampusState, keeper: Keeper, job: Job, runner: Host) -> bool:
