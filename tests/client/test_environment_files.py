@@ -147,6 +147,7 @@ def test_a_damaged_cache_is_made_afresh(packages, make, installed, tmp_path):
 @pytest.mark.parametrize(
     ("text", "cause"),
     [
+        ("", "names no package"),
         ("dependencies: [absent]", "absent"),
         ("dependencies: [python=2]", "python"),
         ("dependencies: ['python >>> 3']", "names no conda package"),

@@ -81,7 +81,7 @@ def _is_index(variable: str) -> bool:
 def _of_conda(file: Path) -> Request:
     try:
         with file.open("rb") as reader:
-            given = msgspec.convert(yaml.load(reader, _Loader), _EnvironmentFile)
+            given = msgspec.convert(yaml.load(reader, _Loader) or {"dependencies": []}, _EnvironmentFile)
     except (yaml.YAMLError, msgspec.ValidationError) as error:
         raise refusal(f"It is not a conda environment file. {error}") from None
     conda = [each for each in given.dependencies if isinstance(each, str) and each]
