@@ -249,12 +249,12 @@ class Oracle:
         most = machine.desktop.slots * max(machine.desktop.jobs_a_core, 1)
         require(executing <= most, "slots", f"{machine.node} runs more than it offers")
 
-    def uploading(self, run: Run, epoch: int) -> None:
+    def handing_in(self, run: Run, epoch: int) -> None:
         self._require((run.job, epoch) in self._runners, "rule 6", f"a trial of {run.job} shows its work")
 
     def capturing(self, run: Run, epoch: int, number: int, is_last: bool) -> None:
         """A last capture may be made ahead of its turn, since a stop cannot wait. None is proposed so."""
-        self.uploading(run, epoch)
+        self._require((run.job, epoch) in self._started, "rule 6", f"{run.job} was captured with no epoch")
         is_ahead = number > self._answered.get((run.job, epoch), 0) + 1
         may_be_ahead = is_last and not run.captured_ahead
         self.proposing(run.job, epoch, number - 1 if may_be_ahead else number)
@@ -273,7 +273,8 @@ class Oracle:
         self._dropped.add(key)
         record = self.records[key[0]]
         needed = (
-            key[1] in (record.checkpoint, record.draft) and record.id not in self._may_go | self.being_removed
+            key[1] in (record.checkpoint, *record.drafts)
+            and record.id not in self._may_go | self.being_removed
         )
         labs = {self._world.machines[name].desktop.lab for name in record.holders}
         is_spare = machine.desktop.name not in record.holders and len(labs) > 1
@@ -321,8 +322,8 @@ class Oracle:
             self._saved[new.id, new.checkpoint.number] = new.checkpoint
         if new.state in FINAL_STATES and new.id not in self._may_go:
             self._check_keeping(new)
-        if new.runner:
-            self._answered[new.id, new.runner.epoch] = _last_answered(new)
+        for placement in _line(new):
+            self._answered[new.id, placement.epoch] = self._last_answered(new, placement)
         if not self.ledger_went_back:
             self._check_change(old, new)
 
@@ -359,14 +360,16 @@ class Oracle:
             self._check_output(old, new)
         if new.checkpoint != old.checkpoint:
             self._check_save(old, new)
-        if new.draft:
-            self._check_draft(old, new, new.draft)
+        for placement, draft in _drafts(new).items():
+            self._check_draft(old, new, placement, draft)
         if new.checkpoint:
             self._named[job, new.checkpoint].update(new.holders)
             self._surplus -= {(name, (job, new.checkpoint)) for name in new.holders}
-        for placement in (new.runner, new.trial):
-            if placement:
-                self._check_grant(old, new, placement)
+        require(
+            new.trial == (new.trials[-1].placement if new.trials else None), "rule 6", f"{job} has two lines"
+        )
+        for placement in _line(new):
+            self._check_grant(old, new, placement)
         if old.runner and new.runner != old.runner:
             self._check_close(old, new, self.runs[old.runner.ticket])
         if new.state is JobState.HELD and old.state is not new.state:
@@ -378,7 +381,8 @@ class Oracle:
     def _check_output(self, old: JobRecord, new: JobRecord) -> None:
         job, before, after = new.id, self.output(old), self.output(new)
         require(after[: len(before)] == before, "P3", f"committed output of {job} was replaced")
-        printed = self.runs[old.runner.ticket].lines if old.runner else ()
+        committer = self._committer(old, new)
+        printed = self.runs[committer.ticket].lines if committer else ()
         require(
             after == printed[: len(after)], "P3", f"output of {job} was committed that is not its runner's"
         )
@@ -391,8 +395,21 @@ class Oracle:
         assert checkpoint is not None
         key = (job, checkpoint)
         run, state = self._captures[key]
-        require(old.runner and old.runner.ticket == run.ticket, "P3", f"a stale instance of {job} saved")
-        in_turn = checkpoint == old.draft or checkpoint.number == _last_answered(old) + 1
+        committer = self._committer(old, new)
+        require(committer, "P3", f"a stale instance of {job} saved")
+        assert committer is not None
+        runner, maker = self.runs[committer.ticket], self._grants[job, checkpoint.epoch]
+        is_adopted = committer != old.runner
+        is_its_own = run is runner or (is_adopted and checkpoint == runner.origin)
+        require(is_its_own and maker in _line(old), "P3", f"a stale instance of {job} saved")
+        if is_adopted:
+            self._require_descent(old, committer)
+            self._world.note(f"a line was adopted at {'its own capture' if run is runner else 'its origin'}")
+            if len(old.trials) > 1:
+                self._world.note("a line of several trials was adopted")
+        in_turn = (
+            checkpoint == _drafts(old).get(maker) or checkpoint.number == self._last_answered(old, maker) + 1
+        )
         require(in_turn, "P2", f"{job} skipped")
         later = checkpoint.number > (old.checkpoint.number if old.checkpoint else 0)
         require(later, "P2", f"{job} went back to an older checkpoint")
@@ -404,11 +421,11 @@ class Oracle:
         vouched = [name for name in new.holders if name in keepers or (name, key) in self._damaged]
         require(len(vouched) == len(new.holders), "P1", f"a holder of {job} has no whole, synced copy")
         labs = {
-            self._world.machines[name].desktop.lab for name in vouched if name != run.machine.desktop.name
+            self._world.machines[name].desktop.lab for name in vouched if name != runner.machine.desktop.name
         }
         require(len(labs) >= 2, "P1", f"{job} was saved with no two labs besides its runner")
         require(self._world.layout.can_keep(labs), "P1", f"{job} was saved only in erased labs")
-        self._named[key].add(run.machine.desktop.name)
+        self._named[key].add(runner.machine.desktop.name)
         self._faults[job].clear()
         if new.saved and new.saved.ran_seconds > RAN_WELL_SECONDS:
             self._ran_well_before[job] = list(self.runs).index(run.ticket)
@@ -455,12 +472,35 @@ class Oracle:
         }
         return bool({record.runner.host, lab} & (closing | self.ever_drained))
 
-    def _check_draft(self, old: JobRecord, new: JobRecord, draft: Checkpoint) -> None:
+    def _committer(self, old: JobRecord, new: JobRecord) -> Placement | None:
+        """The runner, unless this write has raised the epoch to that of the top trial."""
+        return old.trial if old.trial and new.epoch == old.trial.epoch else old.runner
+
+    def _require_descent(self, record: JobRecord, placement: Placement) -> None:
+        """It really began with the saved checkpoint, or with the draft of an instance that did, and so on."""
+        origin = self.runs[placement.ticket].origin
+        if origin != record.checkpoint:
+            makers = [each for each, draft in _drafts(record).items() if draft == origin]
+            require(makers, "P2", f"{record.id} resumes from {origin}, which is not saved")
+            if makers[0] != record.runner:
+                self._require_descent(record, makers[0])
+
+    def _last_answered(self, record: JobRecord, placement: Placement) -> int:
+        """The number of its origin, or of its latest capture that was saved or named as a draft."""
+        known = (record.checkpoint, self.runs[placement.ticket].origin, _drafts(record).get(placement))
+        return max((each.number for each in known if each), default=0)
+
+    def _check_draft(self, old: JobRecord, new: JobRecord, placement: Placement, draft: Checkpoint) -> None:
         """Only a draft lets a save skip numbers, so it is held to a save's order."""
         job, (run, _) = new.id, self._captures[new.id, draft]
-        require(new.runner and new.runner.ticket == run.ticket, "P3", f"{job} has a stale instance's draft")
+        require(placement.ticket == run.ticket, "P3", f"{job} has a stale instance's draft")
         require(new.checkpoint == old.checkpoint, "P2", f"a draft of {job} outlasted a save")
-        require(draft == old.draft or draft.number == _last_answered(old) + 1, "P2", f"{job} skipped a draft")
+        in_turn = (
+            draft == _drafts(old).get(placement) or draft.number == self._last_answered(old, placement) + 1
+        )
+        require(in_turn, "P2", f"{job} skipped a draft")
+        if placement != new.runner and draft not in old.drafts:
+            self._world.note("a trial made a draft")
 
     def _check_grant(self, old: JobRecord, new: JobRecord, placement: Placement) -> None:
         job, run = new.id, self.runs[placement.ticket]
@@ -470,7 +510,11 @@ class Oracle:
         require(
             self._grants[job, placement.epoch] == placement, "rule 7", f"an epoch of {job} was given twice"
         )
-        if placement != old.runner:
+        if placement != new.runner:
+            self._require_descent(new, placement)
+            if placement not in _line(old) and run.origin != new.checkpoint:
+                self._world.note("a trial started from a draft")
+        elif placement != old.runner and new.checkpoint == old.checkpoint:  # or see `_check_save`
             require(
                 run.origin == new.checkpoint, "P2", f"{job} resumes from {run.origin}, which is not saved"
             )
@@ -572,8 +616,11 @@ class Oracle:
             require(not overlooked, "rule 8", f"{record.id} was given up, but {name} has its checkpoint")
 
 
-def _last_answered(record: JobRecord) -> int:
-    """The number of the latest checkpoint that the ledger has saved, or has set aside as a draft."""
-    return max(
-        (checkpoint.number for checkpoint in (record.checkpoint, record.draft) if checkpoint), default=0
-    )
+def _line(record: JobRecord) -> list[Placement]:
+    return [*filter(None, [record.runner]), *(each.placement for each in record.trials)]
+
+
+def _drafts(record: JobRecord) -> dict[Placement, Checkpoint]:
+    require(record.runner or not record.draft, "P3", f"{record.id} has a stale instance's draft")
+    named = [(record.runner, record.draft), *((each.placement, each.draft) for each in record.trials)]
+    return {placement: draft for placement, draft in named if placement and draft}

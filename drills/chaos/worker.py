@@ -53,7 +53,7 @@ class Worker:
         self._command: Task | None = None
         self._may_go_on: Reply[None] = Reply()
         self._uploaded = order.record.output
-        self._receipts: list[SegmentReceipt] = []
+        self._receipts = list(order.draft.receipts if order.draft else ())
         self._is_uploading = self._is_prepared = self._is_due = self._is_up = self.is_halted = False
         self._stands = False  # for its last capture
         self._due_at = 0.0
@@ -94,7 +94,7 @@ class Worker:
                 else:
                     self._agent.process.after(PAUSE_SECONDS, self._may_go_on.give, None)
             case effects.UploadEnd():
-                self._world.oracle.uploading(self.run, effect.epoch)
+                self._world.oracle.handing_in(self.run, effect.epoch)
                 self._halt()
                 self._begin(self._upload_end, effect)
             case effects.Kill():

@@ -64,7 +64,7 @@ JOBS = {
     "priority": (KEPT, WITH_ITS_JOB),
     "version epoch last_epoch": ("later ones are of the new era", "raised to the pool's floors"),
     "state reason reason_code campus ran_seconds": ("it waits for a host, or is held", "likewise"),
-    "runner trial lost_at draft drafted_at draft_proposal save_request": ("closed", "likewise"),
+    "runner trial trials lost_at draft drafted_at draft_proposal save_request": ("closed", "likewise"),
     "saved holders former_holders output gaps": ("a later signed save is taken back", WITH_ITS_JOB),
     "listed_in has_lost_end": ("set by the controllers' lists", WITH_ITS_JOB),
     "salvaged_end": ("dropped for a later save", WITH_ITS_JOB),
@@ -104,7 +104,7 @@ UPGRADE = {
         "failed_starts failed_restores signal_after export version epoch last_epoch state reason": AS_STORED,
         "reason_code campus ran_seconds runner trial lost_at draft drafted_at draft_proposal": AS_STORED,
         "save_request saved holders former_holders output gaps listed_in has_lost_end": AS_STORED,
-        "lost_reads_epoch salvaged_end twin_of ended_epoch outlived_epoch priority": AS_STORED,
+        "lost_reads_epoch salvaged_end twin_of ended_epoch outlived_epoch priority trials": AS_STORED,
     },
 }
 SALVAGE = {
@@ -124,7 +124,7 @@ SALVAGE = {
     "jobs": {
         "id user failures exit_code results use footprint faults faults_until failed_starts": NOT_READ,
         "failed_restores signal_after export version epoch last_epoch reason reason_code": NOT_READ,
-        "ran_seconds runner trial lost_at draft drafted_at draft_proposal save_request": NOT_READ,
+        "ran_seconds runner trial trials lost_at draft drafted_at draft_proposal save_request": NOT_READ,
         "former_holders gaps listed_in has_lost_end lost_reads_epoch salvaged_end": NOT_READ,
         "twin_of ended_epoch outlived_epoch priority": NOT_READ,
         "saved holders campus needs time_limit": "a later save is taken back",

@@ -109,7 +109,7 @@ def test_so_it_is_on_a_link_that_four_jobs_really_fill(loses_its_peer):
     assert pool.starts(job)[1].origin == draft
 
 
-def test_a_large_draft_is_rescued_to_a_host_that_can_run_it_if_its_holders_are_busy():
+def test_a_large_draft_goes_first_to_a_host_that_can_run_it_if_its_holders_are_busy():
     pool = Pool(grid("north", 3, 3), THIN, link_fill=0.02)
     job = pool.saved_job(replace(HEAVY, delta_size=12 * MIB))
     others = [pool.submit(replace(LONG, safe_every=0)) for _ in range(8)]
@@ -120,11 +120,12 @@ def test_a_large_draft_is_rescued_to_a_host_that_can_run_it_if_its_holders_are_b
         pool.call(lambda core, other=other: core.control.cancel("ada", other))
     pool.run(0.2)
     pool.runner(job).kill()
-    pool.until_saved(job)
-    holders = pool.holders(job)
     pool.until(lambda: len(pool.starts(job)) == 2)
-    assert pool.starts(job)[1].origin == draft
-    assert pool.runner(job) in holders
+    trial = pool.starts(job)[1]
+    assert trial.origin == draft
+    assert pool.oracle.keepers((job, draft)) == [trial.machine]
+    pool.until_saved(job)
+    pool.until(lambda: pool.runner(job) is trial.machine)
 
 
 def test_a_job_that_loses_its_whole_lab_resumes_from_its_last_save(pool, job):
@@ -217,8 +218,8 @@ def test_a_reclaimed_runner_does_not_wait_for_ever_for_a_draft_that_cannot_get_o
     pool.cut(lab, set(pool.machines) - lab)
     pool.barriers.hides_relays = True
     runner.lend(False)
-    pool.until(lambda: len(pool.starts(job)) == 2, 300)
-    assert pool.starts(job)[1].origin == saved
+    pool.until(lambda: record(pool, job).epoch > 1, 300)
+    assert pool.starts(job)[-1].origin == saved
 
 
 def test_a_new_controller_saves_the_draft_that_an_earlier_one_made(pool, job):

@@ -76,6 +76,9 @@ class Signer:
     def rescue_token(self, number: int) -> str:
         return self._mac("administrator", number)
 
+    def line_key(self, campus: str) -> str:
+        return self._mac("line", campus)
+
     def ping_secret(self, host: str) -> str:
         return self._mac("ping", host)
 

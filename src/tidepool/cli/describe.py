@@ -194,7 +194,9 @@ def _instance(each: InstanceView, source: Source | None) -> tuple[object, ...]:
         each.lab,
         _clock(each.started_at),
         format_duration(max(until - each.started_at if each.ran_seconds is None else each.ran_seconds, 0)),
-        f"checkpoint {each.resumed_from}" if each.resumed_from else source or "inputs",
+        f"{'draft' if each.from_draft else 'checkpoint'} {each.resumed_from}"
+        if each.resumed_from
+        else source or "inputs",
         None if is_running else each.saved_checkpoint or None,
         (standing if is_running else each.ended) + (" (on trial)" if each.on_trial else ""),
     )

@@ -57,6 +57,7 @@ from tidepool.model.host_messages import (
 )
 from tidepool.model.ids import Address, JobId, Ticket
 from tidepool.model.job import FINAL_STATES
+from tidepool.model.line import TRIALS
 from tidepool.node.service import ask_systemd_for_time
 from tidepool.tasks import in_thread
 
@@ -163,7 +164,7 @@ class Agent:
         return replace(
             hello,
             offer=replace(
-                hello.offer, can_inspect=True, features=(*offered_features(), *hello.offer.features)
+                hello.offer, can_inspect=True, features=(*offered_features(), TRIALS, *hello.offer.features)
             ),
             advertise=self.advertise,
         )

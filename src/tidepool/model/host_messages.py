@@ -240,6 +240,7 @@ class Prepare(Message, frozen=True):
     rendezvous: Rendezvous | None = None  # with the first of `nearby`
     borrowed_disk: int = 0  # of its `disk`, which copies take. It is stopped if it comes to need that.
     may_share: bool = False  # it has lost its host, and need not have a slot of its own: see sharing.py
+    draft: Proposal | None = None  # start from the local copy of this instead, which makes it a trial
 
 
 class Stocked(Message, frozen=True):

@@ -289,6 +289,23 @@ class Placement(Struct, frozen=True, array_like=True):
     epoch: int
 
 
+class Trial(Struct, frozen=True, omit_defaults=True):
+    """An instance that runs, and commits nothing. See line.py."""
+
+    placement: Placement
+    origin: Checkpoint | None
+    ran_before: float = 0.0  # the job's running time at `origin`
+    # Of the instance that it is to replace:
+    why: str = ""  # what became of that
+    outcome: Outcome | None = None  # if its host has said
+    replaced_seconds: float = 0.0  # for which that ran, as far as is known
+    behind: float = 0.0  # the seconds of its work that `origin` lacks
+    # As a record has them for its runner:
+    draft: Checkpoint | None = None
+    drafted_at: float | None = None
+    draft_proposal: Proposal | None = None
+
+
 class WantedExport(Struct, frozen=True):
     """The saved checkpoint, this one or a later one, is to be brought to the vault.
 
@@ -320,7 +337,7 @@ class JobRecord(Struct, frozen=True, omit_defaults=True):
     epoch: int = 0  # of the latest runner
     last_epoch: int = 0  # the highest ever granted, trials included
     runner: Placement | None = None  # None once the epoch is closed
-    trial: Placement | None = None  # descends from `saved`; void as soon as that changes
+    trial: Placement | None = None  # the last of `trials`
     saved: Saved | None = None
     holders: tuple[HostName, ...] = ()  # vouched for `saved`; some may be away
     output: Output = Output()
@@ -353,6 +370,7 @@ class JobRecord(Struct, frozen=True, omit_defaults=True):
     twin_of: JobId = ""  # the job that this was in a ledger that has been merged
     outlived_epoch: int = 0  # a salvaged ledger has it end by this one, so it runs again from its start
     priority: int | None = None  # if it was edited apart from its array
+    trials: tuple[Trial, ...] = ()  # they descend from `saved`, each from the one before. See line.py.
 
     @property
     def shared_seconds(self) -> float:
@@ -432,13 +450,18 @@ class JobRecord(Struct, frozen=True, omit_defaults=True):
         latest = self.draft or self.checkpoint
         return latest.number + 1 if latest else 1
 
+    @property
+    def drafts(self) -> list[Checkpoint]:
+        """The runner's latest, and each trial's."""
+        return list(filter(None, [self.draft, *(each.draft for each in self.trials)]))
+
     def has_closed(self, epoch: int) -> bool:
         """Whether that epoch can never commit again. Once true of a record, it is true of all later ones."""
         if self.state in FINAL_STATES:
             return True
         if (self.runner and self.runner.epoch == epoch) or (self.trial and self.trial.epoch == epoch):
             return False
-        return epoch <= self.last_epoch
+        return epoch <= self.last_epoch and all(each.placement.epoch != epoch for each in self.trials)
 
     def may_have_lost(self, checkpoint: Checkpoint) -> bool:
         """Whether it may be a later save from before a recovery. The first save after one rules that out."""
@@ -461,8 +484,7 @@ class JobRecord(Struct, frozen=True, omit_defaults=True):
                 return False
             if checkpoint.number <= self.saved.checkpoint.number:
                 return True
-        draft = self.draft
-        if draft and checkpoint.epoch == draft.epoch and checkpoint.number < draft.number:
+        if any(checkpoint.epoch == each.epoch and checkpoint.number < each.number for each in self.drafts):
             return True
         return self.has_closed(checkpoint.epoch) and not self.may_have_lost(checkpoint)
 

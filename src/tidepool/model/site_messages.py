@@ -7,12 +7,24 @@ from msgspec import Struct, field
 from tidepool.model.fleet import CampusPlan, HostInfo
 from tidepool.model.host_messages import Beat, JobOrder, JobReport, Message
 from tidepool.model.ids import Address, CampusName, HostName, JobId, LabName, Ticket
-from tidepool.model.job import Checkpoint, CommittedSave, Ending, JobRecord, JobState, Proposal, Stamp
+from tidepool.model.job import (
+    Checkpoint,
+    CommittedSave,
+    Ending,
+    JobRecord,
+    JobState,
+    Outcome,
+    Placement,
+    Proposal,
+    Stamp,
+    Trial,
+)
 from tidepool.model.network import NetworkReport
 from tidepool.model.revocations import Revocation
 from tidepool.model.spec import JobSpec, Origin, Resources
 
 MOST_MISFITS = 8  # on one campus
+MOST_WHY = 300  # characters, in a trial's part of a record
 SITE_BEAT_SECONDS = 0.5
 SITE_SILENCE_SECONDS = 2.0  # after this, either end gives the connection up
 # Each counts silence in its own beats, so that time for which it was itself paused or busy does not count.
@@ -26,6 +38,7 @@ class Save(Message, frozen=True):
     holders: tuple[HostName, ...]
     age: float = 0.0  # seconds since its safe point
     sent_at: float | None = None  # at the earliest, by the leader's wall clock: it may be read late
+    adopts: Ticket | None = None  # the top trial becomes the runner. It captured this, or started from it.
 
 
 class Skip(Message, frozen=True, tag="Draft"):
@@ -44,10 +57,18 @@ class Claim(Message, frozen=True):
 
     host: HostName
     ticket: Ticket
-    origin: Checkpoint | None  # must be exactly the saved checkpoint
+    origin: Checkpoint | None  # the saved checkpoint, unless a trial is to start from `draft`
     on_trial: bool
     ran_seconds: float  # by the runner that is replaced, as far as is known
     why: str  # what became of that runner, for the history
+    outcome: Outcome | None = None  # likewise, if its host has said
+    behind: float = 0.0  # the seconds of its work that `origin` lacks
+    draft: Proposal | None = None  # the latest capture of an instance on the job's line
+    draft_age: float = 0.0
+
+    def trial(self, placement: Placement) -> Trial:
+        outcome = self.outcome and Outcome(self.outcome.cause, detail=self.outcome.detail[:MOST_WHY])
+        return Trial(placement, self.origin, 0.0, self.why[:MOST_WHY], outcome, self.ran_seconds, self.behind)
 
 
 class SetHolders(Message, frozen=True):
@@ -206,6 +227,7 @@ class Assign(Message, frozen=True):
     plans: tuple[CampusPlan, ...]  # of every campus
     hosts: tuple[HostInfo, ...]  # every enrolled host of the pool
     jobs: tuple["JobNews", ...]  # every job that this campus looks after
+    key: str = ""  # with which the campus's controllers seal a line. A leader of 0.5.1 knows no lines.
 
 
 class Plans(Message, frozen=True):

@@ -229,6 +229,7 @@ class InstanceView(Struct, frozen=True):
     stopped_at: float | None = None  # when its host was last heard, if that was before it was ended
     unsaved_seconds: float = 0.0  # the work that it had not saved when it stopped
     ran_seconds: float | None = None  # as counted against the time limit, if a host or controller has said
+    from_draft: bool = False  # `resumed_from` was not saved when it started, so it began on trial
 
 
 class History(Struct, frozen=True):

@@ -83,7 +83,7 @@ class Backlog:
             or run.phase not in _AT_WORK
         ):
             return None
-        if job.save.is_rescue or record.export or record.pending_save or record.trial or run.candidate:
+        if job.save.is_rescue or record.export or record.pending_save or job.trial or run.candidate:
             return None
         if not (self._stays(runner) and all(map(self._stays, job.save.holders))):
             return None

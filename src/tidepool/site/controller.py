@@ -125,7 +125,7 @@ class ControllerCore:
         self._shown = _later(self._shown, stamp)
 
     def records(self) -> dict[JobId, JobRecord]:
-        return {job.id: job.record for each in self._campuses.values() for job in each.state.jobs.values()}
+        return {job.id: job.recorded for each in self._campuses.values() for job in each.state.jobs.values()}
 
     def known_saves(self, records: Iterable[JobRecord]) -> tuple[KnownSave, ...]:
         """Of some of `records()`."""

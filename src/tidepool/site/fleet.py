@@ -11,6 +11,7 @@ from tidepool.model.fleet import HostInfo, HostState, Offer, Peer, Room
 from tidepool.model.host_messages import Abort, Holding
 from tidepool.model.ids import Address, CampusName, HostName, JobId, LabName
 from tidepool.model.job import Checkpoint
+from tidepool.model.line import TRIALS
 from tidepool.model.platforms import Platform
 from tidepool.model.spec import Resources
 from tidepool.policy.links import Duplex, Link, Plans
@@ -157,6 +158,10 @@ class Host:
     def keeps_copies(self) -> bool:
         """Through a loss of power."""
         return not (self.offer and self.offer.is_diskless)
+
+    @property
+    def knows_lines(self) -> bool:
+        return self.offer is not None and TRIALS in self.offer.features
 
     @property
     def is_limited(self) -> bool:

@@ -1,16 +1,18 @@
 """Takes in the ledger's word on jobs, and passes it to the hosts that it concerns."""
 
 import logging
+from math import inf
 from operator import attrgetter
 
 from msgspec.structs import replace
 
 from tidepool.model.host_messages import Ask, Holding, InstanceReport, News, Phase
 from tidepool.model.job import FINAL_STATES, Cause, JobRecord, JobState
+from tidepool.model.line import placements_of, trials_of
 from tidepool.model.reasons import NO_HOLDERS
 from tidepool.model.site_messages import JobNews
 from tidepool.site.fleet import Host, is_empty
-from tidepool.site.job import Job
+from tidepool.site.job import Below, Job, as_seen_from_the_top
 from tidepool.site.membership import Membership
 from tidepool.site.reconcile.reconciler import Reconciler
 from tidepool.site.services.admission import Admission
@@ -103,8 +105,7 @@ class Records:
                 for capture in filter(None, (job.save.capture, job.save.draft)):
                     capture.took_place_by(job.run.capture_of(capture.proposal).at)
         elif instance:
-            on_trial = record.trial is not None and instance.ticket == record.trial.ticket
-            behind |= not instance.epoch if on_trial else bool(instance.epoch)
+            behind |= bool(instance.epoch)
         if greeting and not is_empty(holding):
             job.greeted_by += (host,) * (host not in job.greeted_by)
         elif behind and not is_empty(holding):
@@ -117,7 +118,7 @@ class Records:
         job.greeted_by = ()
 
     def tell(self, job: Job, host: Host) -> None:
-        self._state.order(host, News(job.id, job.record, self._state.stamp))
+        self._state.order(host, News(job.id, job.recorded, self._state.stamp))
 
     def _adopt(self, job: Job) -> None:
         state = self._state
@@ -129,14 +130,14 @@ class Records:
             state.unbook(host, job.id)
             self.heard(job, host, host.holdings[job.id], greeting=True)
 
-    def _update(self, job: Job, record: JobRecord) -> None:
-        state, old = self._state, job.record
-        job.record, job.changing = record, False
+    def _update(self, job: Job, recorded: JobRecord) -> None:
+        state, old, record, before = self._state, job.record, as_seen_from_the_top(recorded), job.recorded
+        job.record, job.recorded, job.changing = record, recorded, False
         run, now = job.run, state.clock.now
         if record.checkpoint != old.checkpoint:
-            job.save.committed(now)
+            job.save.committed(now, (run.started_at or now) if before.trial else -inf)
             job.shedding, job.recalled_at = {}, {}
-            run.trial_failed, job.errors = False, 0
+            run.failed_trials, job.errors = 0, 0
             state.health.saved(job)
         if old.state is JobState.HELD and record.state is not JobState.HELD:
             job.errors, job.rest_until = 0, 0.0
@@ -145,28 +146,45 @@ class Records:
         if record.draft != old.draft:
             job.save.drafted(record.draft)
         if record.runner != old.runner:
-            is_promoted = old.trial is not None and old.trial == record.runner
-            started_at = (is_promoted and run.trial_started_at) or now
-            run.runner_changed(started_at if record.runner else None)
-            job.save.runner_changed(started_at)
+            self._top_changed(job, before)
             self._pacer.runner_changed(job)
             state.health.note_failed_restores(job)
         if record.runner != old.runner or record.state is JobState.HELD:
             run.ended_by_host = record.state is not JobState.HELD and record.reason_code in _OF_HOSTS
-        if record.trial != old.trial:
-            run.trial_started_at = now if record.trial else None
-        if run.candidate and any(
-            p and p.ticket == run.candidate.ticket for p in (record.runner, record.trial)
-        ):
+        if recorded.runner != before.runner:
+            run.failed_trials = 0
+        if not recorded.trial:
+            job.below = []
+        if run.candidate and record.runner and record.runner.ticket == run.candidate.ticket:
             run.candidate = None
         self._watch_named(job)
         for host in state.present.get(job.id, ()):
-            if _concerns(host.holdings[job.id], old, record):
+            if _concerns(host.holdings[job.id], before, recorded):
                 self.tell(job, host)
 
+    def _top_changed(self, job: Job, before: JobRecord) -> None:
+        """Another instance is at the top of the job's line: a new one, or one whose trial was dropped."""
+        state, run, top, now = self._state, job.run, job.record.runner, self._state.clock.now
+        placed, known = (
+            placements_of(before),
+            Below(run.started_at, run.heard_at, run.ran_at_most, job.save.safe_at),
+        )
+        if top and top in placed:
+            known = job.below.pop() if job.below else Below(None, -inf, inf, job.save.safe_at)
+            run.runner_changed(known.started_at)
+            run.heard_at, run.ran_at_most = known.heard_at, known.ran_at_most
+            job.save.runner_changed(known.safe_at)
+            state.order(state.fleet.hosts[top.host], Ask(job.id))
+            return
+        job.below = [*job.below, known][: len(trials_of(job.recorded))]
+        if not before.trial:
+            run.on_trial_since = now
+        run.runner_changed(now if top else None)
+        job.save.runner_changed(now)
+
     def _watch_named(self, job: Job) -> None:
-        state, record = self._state, job.record
-        placed = [placement.host for placement in (record.runner, record.trial) if placement]
+        state, record = self._state, job.recorded
+        placed = [placement.host for placement in placements_of(record)]
         for host in state.named([*placed, *record.possible_holders]):
             state.watch(job, host)
 
@@ -207,5 +225,5 @@ def _concerns(holding: Holding, old: JobRecord, new: JobRecord) -> bool:
         # A recovery can go back to a copy that was only a delta base.
         is_of_use = not all(old.has_outlived(each) and new.has_outlived(each) for each in kept)
         return holding.instance is not None or is_of_use
-    has_a_draft = old.draft in kept or new.draft in kept or new.checkpoint in holding.in_memory
-    return old.draft != new.draft and (holding.instance is not None or has_a_draft)
+    has_a_draft = any(each in kept for each in old.drafts + new.drafts) or new.checkpoint in holding.in_memory
+    return old.drafts != new.drafts and (holding.instance is not None or has_a_draft)

@@ -31,6 +31,8 @@ class CampusState:
         self.clock = Clock(now)
         self.leader_offset: float | None = None  # the leader's wall clock less ours, less a message's delay
         self.stamp = Stamp(0, "", "")  # of the broker's latest word
+        self.line_key = ""  # see `Assign`
+        self.is_alone = False
         self.fleet = Fleet(campus, Plans(()))
         self.detector = FailureDetector(self.clock, self.fleet, tuning)
         self.health = Health(self.clock, self.fleet, tuning)

@@ -96,7 +96,9 @@ class BrokerCore:
         storage = Storage(ledger, outbox, jobs, accounts, directory, clock, settings.inputs_pin_seconds)
         exports = self.exports = Exports(ledger, outbox, jobs, storage, clock)
         dispatcher = self._dispatcher = Dispatcher(outbox, jobs, queue, directory, clock, settings)
-        assignments = Assignments(ledger, outbox, members, directory, jobs, dispatcher, clock, settings)
+        assignments = Assignments(
+            ledger, outbox, members, directory, jobs, dispatcher, clock, settings, signer
+        )
         changes = Changes(outbox, jobs, histories, directory, storage, exports, dispatcher, signer, clock)
         self._assignments = assignments
         self.storage = storage

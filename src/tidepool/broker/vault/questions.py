@@ -13,6 +13,7 @@ from tidepool.model.access import Act
 from tidepool.model.errors import Code, Subcode, TidepoolError
 from tidepool.model.ids import Address, Digest, HostName, JobId, UserName
 from tidepool.model.job import FINAL_STATES, Gap, Output
+from tidepool.model.line import placements_of
 from tidepool.model.parents import JobResults
 from tidepool.model.problem import Problem
 from tidepool.model.spec import Bundle
@@ -70,7 +71,7 @@ class WriteForJob(_Question, frozen=True):
         core.members.refuse_if_replaced(self.host, self.enrolment)
         core.trust.require_heard(self.host)
         record = core.storage.for_upload(self.host, self.job)
-        if record.runner is None or record.runner.epoch != self.epoch:
+        if (self.host, self.epoch) not in ((each.host, each.epoch) for each in placements_of(record)):
             raise TidepoolError(
                 Code.CONFLICT, f"Epoch {self.epoch} of job {self.job} is not the running one."
             )

@@ -98,7 +98,7 @@ class Copies:
             if record.has_outlived(order.checkpoint):
                 self.cancel(order.id)
         outlived = [checkpoint for checkpoint in self.kept if record.has_outlived(checkpoint)]
-        is_current = record.checkpoint in self.kept or record.draft in self.kept
+        is_current = any(each in self.kept for each in [record.checkpoint, *record.drafts])
         wants_base = record.state not in FINAL_STATES and not is_current
         self.base = max(filter(self.is_on_disk, outlived), key=_age, default=None) if wants_base else None
         for checkpoint in outlived:

@@ -13,11 +13,12 @@ from tidepool.model.host_messages import Phase
 
 class Role(Enum):
     CANDIDATE = auto()  # no record has named it, and its epoch is 0
-    TRIAL = auto()  # it runs beside a runner that may be lost (rule 6)
+    TRIAL = auto()  # it runs, and commits nothing (rule 6)
+    OLD_TRIAL = auto()  # likewise, by the word of a broker of 0.5.1, which would take no capture of it
     RUNNER = auto()
 
 
-_CAPTURING_ROLES = (Role.RUNNER,)
+_CAPTURING_ROLES = (Role.RUNNER, Role.TRIAL)
 _COMMITTING_ROLES = (Role.RUNNER,)
 _NEXT_PHASES = {
     Phase.PREPARING: (Phase.READY, Phase.ENDED),
@@ -44,7 +45,7 @@ class Run:
 
     @property
     def may_commit(self) -> bool:
-        """Whether its output and its end may go to the vault, and count as the job's."""
+        """Whether its end may go to the vault, and count as the job's."""
         return self.role in _COMMITTING_ROLES
 
     def seconds(self, now: float) -> float:

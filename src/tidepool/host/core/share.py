@@ -6,6 +6,7 @@ from tidepool.host.core.instance import Instance
 from tidepool.model.host_messages import Parked, Phase, TransferFailed, TransferFault
 from tidepool.model.ids import HostName, JobId
 from tidepool.model.job import CommittedSave, JobRecord
+from tidepool.model.line import seen_by
 
 
 class Share:
@@ -26,6 +27,11 @@ class Share:
     @property
     def is_empty(self) -> bool:
         return not (self.instance or self.copies.kept or self.copies.transfers)
+
+    @property
+    def own_record(self) -> JobRecord | None:
+        """As its instance sees it."""
+        return self.record and seen_by(self.record, self.instance.run.epoch if self.instance else 0)
 
     @property
     def lost_save(self) -> CommittedSave | None:
@@ -108,9 +114,10 @@ class Share:
         if record and record.saved and self.copies.is_on_disk(record.saved.checkpoint) and not self.lost_save:
             self.save = record.committed(record.saved)
         if instance := self.instance:
-            assert self.record is not None
-            self._free_draft(instance, self.record)
-            instance.advance(self.record, now)
+            own = self.own_record
+            assert own is not None
+            self._free_draft(instance, own)
+            instance.advance(own, now)
             trouble = instance.notes.trouble, instance.allotment.cramped_captures
             state = (
                 instance.ticket,

@@ -46,8 +46,9 @@ class Spool:
         vault: VaultClient,
         on_damage: Callable[[str], None] = lambda _: None,
         uploads: Uploads | None = None,
+        receipts: tuple[SegmentReceipt, ...] = (),
     ) -> None:
-        """`start` is the job's committed output, which the spool files continue."""
+        """The spool files continue `start`: the committed output, or a draft's, to which `receipts` lead."""
         self._job = job
         self._folder = folder
         self._start = start
@@ -57,7 +58,7 @@ class Spool:
         self._uploaded = start
         self._checksums = dict.fromkeys(Stream, 0)  # of what has been uploaded
         self._next_marks = dict.fromkeys(Stream, 0)
-        self._receipts: list[SegmentReceipt] = []
+        self._receipts = list(receipts)
         self._patience: float | None = None
         self._timeout: asyncio.Timeout | None = None  # of the upload that may be put off
         self.turn = asyncio.Lock()  # taken before positions are noted, so that uploads keep their order

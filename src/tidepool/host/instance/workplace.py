@@ -58,8 +58,15 @@ class Workplace:
             services.is_alone,
             order.lone_rate,
         )
+        receipts = order.draft.receipts if order.draft else ()
         self.spool = Spool(
-            order.job, self.folder, order.record.output, services.vault, services.on_damage, self.uploads
+            order.job,
+            self.folder,
+            order.record.output,
+            services.vault,
+            services.on_damage,
+            self.uploads,
+            receipts,
         )
         # Whoever reads the directory may briefly change its modes, which another reader must not see.
         self.reading = asyncio.Lock()

@@ -1,6 +1,7 @@
 """The one loop that closes the gap between the copies that are wanted and those that there are."""
 
 from tidepool.model.host_messages import Persist
+from tidepool.policy.bandwidth import Priority
 from tidepool.site.copies.facts import has_base, needs_repair
 from tidepool.site.copies.plan import Medium, Role, Wanted
 from tidepool.site.copies.save import Capture
@@ -26,22 +27,27 @@ class Gap:
             if not _is_missing(job, copy) or (is_holder and is_leaving_lab):
                 continue
             sources = self._sources(job, copy)
-            if not self._bring(job, copy, sources):
+            if not self._bring(job, copy, sources, job.save.capture):
                 self._state.clock.again_in(self._state.tuning.retry_seconds)
             elif is_holder and runner:
                 is_leaving_lab = all(host.lab is runner.lab for host in sources)
 
+    def bring_origin(self, job: Job, draft: Capture, host: Host) -> bool:
+        """False if no source can serve that host now."""
+        copy = Wanted(Role.ORIGIN, draft.proposal.checkpoint, host, Medium.DISK, Priority.RESTORE)
+        return self._bring(job, copy, self._sources(job, copy), draft)
+
     def _sources(self, job: Job, copy: Wanted) -> list[Host]:
         state = self._state
         if copy.role is Role.DRAFT:
-            return [runner] if (runner := state.runner_of(job)) else []
+            return [runner] if (runner := state.runner_of(job)) and runner.in_touch else []
         is_saved = copy.checkpoint == job.record.checkpoint
         have = state.holders(job, copy.checkpoint) if is_saved else state.sources(job, copy.checkpoint)
         return have + self._transfers.receivers(job, copy.checkpoint) if copy.role is Role.HOLDER else have
 
-    def _bring(self, job: Job, copy: Wanted, sources: list[Host]) -> bool:
+    def _bring(self, job: Job, copy: Wanted, sources: list[Host], capture: Capture | None) -> bool:
         """False if no source can serve that host now."""
-        state, host, capture, saved = self._state, copy.host, job.save.capture, job.record.saved
+        state, host, saved = self._state, copy.host, job.record.saved
         # A newer capture keeps the place that the one before had in a link's queue.
         since = state.clock.now if copy.role is Role.REPLICA else job.save.safe_at
         if capture is None or copy.checkpoint != capture.proposal.checkpoint:
@@ -53,7 +59,12 @@ class Gap:
         else:
             size, runner = _size_of(job, capture, host), state.runner_of(job)
             is_much_larger = saved is not None and capture.proposal.size > 2 * saved.size
-            if is_much_larger and not host.has_base(job.id) and needs_repair(state, job, runner):
+            if (
+                is_much_larger
+                and copy.role is not Role.ORIGIN
+                and not host.has_base(job.id)
+                and needs_repair(state, job, runner)
+            ):
                 sources = []  # the repair goes first, and is then the base for a delta
             elif not has_base(job, capture, host):
                 sources = [each for each in sources if each is not runner]

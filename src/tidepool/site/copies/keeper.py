@@ -22,11 +22,11 @@ class Keeper:
         self._state = state
         self._transfers = transfers
         placement, surplus = HolderPlacement(state), Surplus(state)
-        self._gap = Gap(state, transfers, surplus)
+        self.gap = Gap(state, transfers, surplus)
         self._naming = Naming(state, surplus)
         self._holders = Holders(state, placement, pacer, transfers)
         self._spares = Spares(state, placement, transfers)
-        self.replicas = Replicas(state, transfers, self._gap)
+        self.replicas = Replicas(state, transfers, self.gap)
 
     def save(self, job: Job, capture: Capture, runner: Host) -> bool:
         """The pass for a job whose capture is to be saved. False if that cannot be done now."""
@@ -54,7 +54,7 @@ class Keeper:
         self.close_gap(job, runner, self.replicas.to_refresh(job) if is_steady else None)
 
     def close_gap(self, job: Job, runner: Host | None, refreshed: Host | None = None) -> None:
-        self._gap.close(job, wanted_copies(self._state, job, runner, refreshed), runner)
+        self.gap.close(job, wanted_copies(self._state, job, runner, refreshed), runner)
 
     def forget(self, job: Job) -> None:
         self.replicas.forget(job)

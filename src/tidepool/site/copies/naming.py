@@ -3,6 +3,7 @@
 from msgspec.structs import replace
 
 from tidepool.model.job import Checkpoint, beyond
+from tidepool.model.line import is_only_trial_from
 from tidepool.model.site_messages import Save, SetHolders
 from tidepool.site.copies.facts import counted, must_go, span_two_labs
 from tidepool.site.copies.save import Capture
@@ -23,14 +24,31 @@ class Naming:
         """Ask the ledger to save the capture. False until hosts in two labs have vouched for it."""
         state, proposal, now = self._state, capture.proposal, self._state.clock.now
         vouched = counted(job, _unless_emptied(job, state.holders(job, proposal.checkpoint)), runner)
-        if not span_two_labs(vouched):
+        if (trial := job.trial) and proposal.checkpoint.epoch not in (
+            trial.placement.epoch,
+            job.recorded.epoch,
+        ):
+            vouched = [host for host in vouched if host.knows_lines]  # others take that epoch to be closed
+        adopts = trial.placement.ticket if trial and job.run.may_be_adopted else None
+        # A silent runner's draft is saved meanwhile, which takes nothing from it or from the trial.
+        may_be_saved = adopts or not trial or is_only_trial_from(job.recorded, proposal.checkpoint)
+        if not (may_be_saved and span_two_labs(vouched)):
             return False
         if proposal.receipts:  # a draft may have been saved since it was captured
             proposal = replace(proposal, receipts=beyond(job.record.output, proposal.receipts))
         names = tuple(host.name for host in vouched[:MOST_HOLDERS])
         sent_at = None if state.leader_offset is None else now + state.leader_offset
         job.save.commit()
-        state.change(job, Save(proposal, names, max(0.0, now - capture.at), sent_at))
+        state.change(
+            job,
+            Save(
+                proposal,
+                names,
+                max(0.0, now - capture.at),
+                sent_at,
+                adopts,
+            ),
+        )
         return True
 
     def name_repaired(self, job: Job, runner: Host) -> None:

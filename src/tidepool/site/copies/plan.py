@@ -25,6 +25,7 @@ from tidepool.site.state import CampusState
 class Role(Enum):
     HOLDER = auto()  # one of the two that make a checkpoint saved
     DRAFT = auto()
+    ORIGIN = auto()  # a draft, on the host that is to go on from it
     SPARE = auto()
     REPLICA = auto()
     SURPLUS = auto()
@@ -103,7 +104,7 @@ def _holders_of_capture(state: CampusState, job: Job, capture: Capture, runner: 
 def _need_of_save(state: CampusState, job: Job, runner: Host) -> Priority:
     if job.save.is_rescue or job.is_halted_on(runner):
         return Priority.RESTORE
-    if job.record.saved is None:
+    if job.record.saved is None or job.trial:
         return Priority.FIRST_SAVE
     holders = [host for host in state.holders(job, job.record.saved.checkpoint) if host is not runner]
     clock, oldest = state.clock, state.tuning.oldest_save_seconds

@@ -23,10 +23,10 @@ def rescue(state: CampusState, keeper: Keeper, job: Job, runner: Host) -> bool:
         return False
     if not save.capture and any(each.target is runner for each in keeper.to_holders(job)):
         return False  # an earlier try found no holders, and another would only undo that repair
-    restore_has_begun = job.run.candidate is not None or job.record.trial is not None
+    restore_has_begun = job.run.candidate is not None and job.run.candidate.draft is None
     instance = job.instance_of(job.record.runner, runner) if job.record.runner else None
     find_draft(state, job, instance)
-    last = _left_behind(job, instance) if instance and runner.in_touch else None
+    last = left_behind(job, instance) if instance and runner.in_touch else None
     if last and not (save.capture and save.capture.proposal.checkpoint == last.checkpoint):
         newer = job.run.capture_of(last)
         if can_be_sent(state, job, newer, runner) or (state.detector.is_in_grace() and not save.capture):
@@ -63,7 +63,7 @@ def note_halted(state: CampusState, job: Job, runner: Host) -> None:
     state.note(job, JobState.RESTORING, Reason.SAVING_AFTER_RECLAIM, why)
 
 
-def _left_behind(job: Job, instance: InstanceReport) -> Proposal | None:
+def left_behind(job: Job, instance: InstanceReport) -> Proposal | None:
     """The last capture of an instance that has ended. One of its end is of no use once that is handed in."""
     proposal, ending = next_proposal(job, instance), instance.ending
     is_needless = proposal and ending and proposal.end and proposal.end.cause is ending.outcome.cause
@@ -75,8 +75,12 @@ def _is_worth_rescuing(state: CampusState, job: Job, draft: Capture, runner: Hos
     newer = job.save.capture
     if newer and state.sources(job, newer.proposal.checkpoint):
         return False
+    return is_quicker_than_redoing(job, draft, runner, HOLDERS)
+
+
+def is_quicker_than_redoing(job: Job, draft: Capture, runner: Host, copies: int = 1) -> bool:
     route = job.way_to_holders or [link.outward for link in runner.links[:2]]  # a new controller has none
-    return HOLDERS * draft.proposal.delta_size < min(link.budget for link in route) * job.work_in(draft)
+    return copies * draft.proposal.delta_size < min(link.budget for link in route) * job.work_in(draft)
 
 
 def _awaits_hosts(state: CampusState, job: Job, capture: Capture) -> bool:

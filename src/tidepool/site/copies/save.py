@@ -140,8 +140,9 @@ class SaveState:
         self._go("give_up_rescue")
         self.rescued_since = -inf  # so it is too late for another try
 
-    def committed(self, now: float) -> None:
-        self.safe_at, self.saved_at = self.capture.at if self.capture else now, now
+    def committed(self, now: float, started_at: float = -inf) -> None:
+        """`started_at` is that of a trial, whose origin it may be."""
+        self.safe_at, self.saved_at = max(self.capture.at, started_at) if self.capture else now, now
         self.wanted_since, self.shelved, self.owes_whole = None, None, False
         self._go("committed")
 
@@ -151,6 +152,7 @@ class SaveState:
 
     def runner_changed(self, started_at: float) -> None:
         self.safe_at, self.rescued_since, self.wanted_since, self.shelved = started_at, None, None, None
+        self.draft = None
         self._go("runner_changed")
 
     def _go(self, transition: str, capture: Capture | None = None) -> None:

@@ -9,11 +9,15 @@ from msgspec.structs import replace
 from tidepool.model.fleet import disk_lent_to_mounts, least_room
 from tidepool.model.host_messages import Discard, InstanceReport, Phase, Prepare
 from tidepool.model.job import Cause, Outcome
+from tidepool.model.line import placements_of
 from tidepool.model.reasons import HostReason, Reason
 from tidepool.model.sharing import unused_memory
 from tidepool.model.site_messages import Hold
 from tidepool.model.units import counted, format_size
 from tidepool.policy.bandwidth import Priority
+from tidepool.site.copies.gap import Gap
+from tidepool.site.copies.origins import could_be_saved_from, keepers_of
+from tidepool.site.copies.save import Capture
 from tidepool.site.fleet import Host, Lab
 from tidepool.site.job import Candidate, Job, RunPhase
 from tidepool.site.links.inputs import Inputs
@@ -35,8 +39,9 @@ MOST_REOFFERED = 20  # queued restores at a time, since a controller is then at 
 
 class Candidates:
     def __init__(
-        self, state: CampusState, placement: RunnerPlacement, transfers: Transfers, inputs: Inputs
+        self, state: CampusState, placement: RunnerPlacement, transfers: Transfers, inputs: Inputs, gap: Gap
     ) -> None:
+        self._gap = gap
         self._state = state
         self._placement = placement
         self._shared = SharedPlacement(state)
@@ -53,6 +58,25 @@ class Candidates:
             self._book(job, host, holders)
             return True
         return self._begin_beside_copies(job, holders, no_better)
+
+    def begin_from(
+        self, job: Job, draft: Capture, patience: float, no_better: Callable[[Host], bool]
+    ) -> bool:
+        """As `begin`. Best is a host that has the draft, and next one that needs only its changes."""
+        state, saved, lost = self._state, job.record.checkpoint, self._state.runner_of(job)
+        keepers = keepers_of(state, job, draft)
+
+        def is_unfit(host: Host) -> bool:
+            if not host.knows_lines or no_better(host) or (host is lost and host not in keepers):
+                return True
+            return not could_be_saved_from(state, job, host)
+
+        at_hand = [host for host in keepers if job.has_slot_on(host) and not is_unfit(host)]
+        host = self._pick(job, at_hand, 0.0, lambda each: each not in at_hand) if at_hand else None
+        based = [*keepers, *(state.holders(job, saved) if saved else ())]
+        if host := host or self._pick(job, based or [*filter(None, [lost])], patience, is_unfit, may_share=True):
+            self._book(job, host, based)
+        return host is not None
 
     def book_move_target(
         self, job: Job, holders: list[Host], patience: float, no_better: Callable[[Host], bool]
@@ -82,12 +106,7 @@ class Candidates:
         state, run, candidate = self._state, job.run, job.run.candidate
         assert candidate is not None
         host, instance = candidate.host, job.instance_on(candidate.host)
-        if (
-            not host.in_touch
-            or host.drained
-            or candidate.origin != job.record.checkpoint
-            or not job.could_run_on(host)
-        ):
+        if not host.in_touch or host.drained or candidate.origin != job.origin or not job.could_run_on(host):
             self.abandon(job)
         elif state.detector.has_lacked_brokers(host, 0.0) or self._inputs.is_outdated(job):
             self.abandon(job)  # what the host has fetched stays in its cache
@@ -97,6 +116,9 @@ class Candidates:
             candidate.ticket, run.unanswered = instance.ticket, 0
             state.unbook(host, job.id)
             if instance.ending:
+                run.failed_trials += (
+                    bool(run.from_draft) and instance.ending.outcome.cause is not Cause.NO_ROOM
+                )
                 self.failed(job, host, instance, instance.ending.outcome)
                 self.abandon(job)
             elif instance.phase is Phase.READY:
@@ -123,13 +145,13 @@ class Candidates:
                 self._transfers.cancel(shipment)
 
     def discard_strays(self, job: Job) -> None:
-        state, record, candidate = self._state, job.record, job.run.candidate
+        state, record, candidate = self._state, job.recorded, job.run.candidate
         for host in state.present.get(job.id, ()):
             instance = host.holdings[job.id].instance
             if instance is None or instance.epoch or not host.in_touch:
                 continue
             wanted = candidate is not None and candidate.host is host and candidate.asked_at is not None
-            granted = any(p and p.ticket == instance.ticket for p in (record.runner, record.trial))
+            granted = any(each.ticket == instance.ticket for each in placements_of(record))
             if not (wanted or granted):
                 state.order(host, Discard(job.id, instance.ticket))
                 state.health.back_off(job, host, DISCARD_SECONDS)
@@ -222,7 +244,7 @@ class Candidates:
 
     def _book(self, job: Job, host: Host, holders: list[Host]) -> None:
         may_share = host.local and self._is_displaced(job) and bool(host.offer and host.offer.jobs_a_core)
-        job.run.candidate = Candidate(host, job.record.checkpoint, may_share=may_share)
+        job.run.candidate = Candidate(host, job.origin, may_share=may_share, draft=job.run.from_draft)
         if may_share:
             host.booked_unused[job.id] = unused_memory(job.record, job.spec)
         if self._state.health.last_failure(job) is None:
@@ -294,6 +316,8 @@ class Candidates:
         state, host, now = self._state, candidate.host, self._state.clock.now
         if state.health.avoids(job, host):
             self.abandon(job)
+        elif (draft := job.run.from_draft) and host not in holders:
+            self._fetch_draft(job, candidate, draft)
         elif host not in holders and (
             near := self._sooner_at_home(job, host, holders) or self._sooner_in_another_lab(job, holders)
         ):
@@ -307,10 +331,21 @@ class Candidates:
         elif order := self._inputs.prepare(job, host):
             candidate.asked_at, candidate.due_at = now, now + self._prepare_seconds(job, order)
             state.invite(job)
-            state.order(
-                host, replace(order, borrowed_disk=candidate.borrowed_disk, may_share=candidate.may_share)
-            )
+            order = replace(order, borrowed_disk=candidate.borrowed_disk, may_share=candidate.may_share)
+            state.order(host, replace(order, draft=draft.proposal if draft else None))
             state.clock.again_in(self._answer_seconds(job))
+
+    def _fetch_draft(self, job: Job, candidate: Candidate, draft: Capture) -> None:
+        """For as long as that is quicker than doing its work again."""
+        state, host = self._state, candidate.host
+        since = job.run.draft_sought_at = min(job.run.draft_sought_at, state.clock.now)
+        shipment = self._transfers.of(job).get(host)
+        is_late = state.clock.reached(since + max(job.work_in(draft), state.tuning.recheck_seconds))
+        if is_late or (shipment and shipment.crawl_seconds > job.work_in(draft)):
+            job.run.failed_trials += 1
+            self.abandon(job)
+        elif not self._gap.bring_origin(job, draft, host):
+            self._pass_over(job, host)
 
     def _pass_over(self, job: Job, host: Host) -> None:
         self._state.health.back_off(job, host, self._state.tuning.retry_seconds)

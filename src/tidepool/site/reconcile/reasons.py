@@ -139,11 +139,11 @@ def lost_on(runner: Host) -> Why:
     return Reason.BEING_RESTORED, f"It was lost on {runner.name}. Looking for a copy and a host."
 
 
-def on_trial(lost: Host, host: Host) -> Why:
-    return (
-        Reason.ON_TRIAL,
-        f"{lost.name} is silent. Running on trial on {host.name}; the one further ahead keeps it.",
-    )
+def on_trial(silent: Host | None, host: Host, is_from_saved: bool) -> Why:
+    running = f"Running on trial on {host.name}{'' if is_from_saved else ', from its latest draft'}"
+    if silent:
+        return Reason.ON_TRIAL, f"{silent.name} is silent. {running}; the one further ahead keeps it."
+    return Reason.ON_TRIAL, f"{running}. Its work counts once two other labs have a copy."
 
 
 def stranded(checkpoint: Checkpoint, awaited: Iterable[Host]) -> Why:

@@ -1,6 +1,6 @@
 """The one function that decides about a job. It is called whenever anything about the job changes."""
 
-from tidepool.model.host_messages import Ask, TransferFailed
+from tidepool.model.host_messages import Ask, TransferFailed, TransferFault
 from tidepool.model.job import FINAL_STATES, JobState
 from tidepool.site.copies.keeper import Keeper
 from tidepool.site.copies.saving import Saving
@@ -17,6 +17,7 @@ from tidepool.site.reconcile.candidates import Candidates
 from tidepool.site.reconcile.queue import SlotQueue
 from tidepool.site.reconcile.restoring import Restoring
 from tidepool.site.reconcile.running import Running
+from tidepool.site.reconcile.trials import Trials
 from tidepool.site.services.pacing import Pacer
 from tidepool.site.state import CampusState
 
@@ -33,10 +34,11 @@ class Reconciler:
         self._results = Results(state)
         self._keeper = keeper = Keeper(state, transfers, pacer)
         self.replicas = keeper.replicas
-        self._candidates = Candidates(state, RunnerPlacement(state), transfers, inputs)
+        self._candidates = Candidates(state, RunnerPlacement(state), transfers, inputs, keeper.gap)
         self._restoring = Restoring(state, self._candidates, self.queue)
         saving = Saving(state, pacer, keeper)
         self._running = Running(state, saving, self._candidates, self._restoring, keeper, self._results)
+        self._trials = Trials(state, saving, self._restoring, keeper)
 
     def reconcile(self, job: Job) -> float:
         """Take the next steps. Returns when to be called again, should nothing happen before."""
@@ -52,6 +54,8 @@ class Reconciler:
     def transfer_failed(self, job: Job, reporter: Host, failure: TransferFailed) -> None:
         """Of a checkpoint, or of inputs, whose id is their rendezvous's token."""
         self._transfers.failed(job, reporter, failure)
+        if failure.fault is TransferFault.UNREACHABLE:
+            job.run.unreached_at = self._state.clock.now
         if self._inputs.is_too_slow(job, failure):
             self._inputs.give_up_sharer(job)
             self._candidates.abandon(job)
@@ -81,7 +85,10 @@ class Reconciler:
         self._results.step(job, runner)
         is_cramped = runner is not None and lacks_disk_to_capture(job, runner)
         self.queue.reservations.clear_for_snapshot(job.id, runner if is_cramped else None)
-        if record.runner and runner:
+        job.run.from_draft = None
+        if (trial := job.trial) and runner:
+            self._trials.step(job, trial, runner)
+        elif record.runner and runner:
             self._running.step(job, record.runner, runner)
         elif record.state is JobState.HELD or record.state in FINAL_STATES or record.awaits_turn:
             self._restoring.enter(job, RunPhase.IDLE)
@@ -97,8 +104,6 @@ class Reconciler:
     def _next_runner(self, job: Job, runner: Host | None) -> Host | None:
         if job.run.candidate:
             return job.run.candidate.host
-        if job.record.trial:
-            return self._state.fleet.hosts[job.record.trial.host]
         is_waiting = job.run.phase is RunPhase.WAITING
         has_lost_it = is_waiting and runner and runner.has_told_of(job.id) and not job.instance_on(runner)
         return None if has_lost_it else runner
@@ -122,5 +127,5 @@ class Reconciler:
             or (shipment is not None and shipment.rate > 0)
             or job.is_prepared_on(host)
             or host is job.run.move_target
-            or (record.trial is not None and record.trial.host == host.name)
+            or (job.trial is not None and host is self._state.runner_of(job))
         )

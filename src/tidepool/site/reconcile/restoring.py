@@ -1,16 +1,18 @@
 """Finds a job a new runner: when it has none, when its runner is lost or silent, or when it should move.
 
-A silent runner may only be paused. Its replacement starts on trial, and takes over once it has run for as
-long as the runner's unsaved work, within limits. So whichever of the two is further ahead keeps the job.
+It starts on trial if it goes on from a draft, or if the silent runner may only be paused. See `trials.py`.
 """
 
 from functools import partial
 from math import inf
 
-from tidepool.model.host_messages import InstanceReport, Phase
-from tidepool.model.job import Checkpoint, JobState, Placement
+from msgspec.structs import replace
+
+from tidepool.model.host_messages import InstanceReport
+from tidepool.model.job import Checkpoint, JobState
 from tidepool.model.reasons import Reason
-from tidepool.model.site_messages import Claim, HandBack, Hold, Note
+from tidepool.model.site_messages import Claim, HandBack, Hold
+from tidepool.site.copies.save import Capture
 from tidepool.site.fleet import Host
 from tidepool.site.job import Job, RunPhase
 from tidepool.site.reconcile import reasons
@@ -69,10 +71,6 @@ class Restoring:
     def step(self, job: Job, lost: Host | None, *, is_dead: bool) -> None:
         """`lost` is the runner's host, and `is_dead` says that the runner is known to be no more."""
         record = job.record
-        if record.trial:
-            self.enter(job, RunPhase.SPECULATIVE)
-            self._judge_trial(job, record.trial, lost, is_dead)
-            return
         holders = self._state.holders(job, record.saved.checkpoint) if record.saved else []
         if record.saved and not holders:
             self.enter(job, RunPhase.STRANDED)
@@ -83,8 +81,26 @@ class Restoring:
             self.enter(job, RunPhase.PREPARING)
             self._prepare(job, holders, lost, is_dead)
         else:
-            self.enter(job, RunPhase.WAITING)
-            self._wait(job, is_dead)
+            self.wait(job, is_dead=is_dead)
+
+    def resume(self, job: Job, lost: Host, draft: Capture | None, *, is_dead: bool) -> bool:
+        """As `step`, from that draft. False if there is no host for that, or it is not worth waiting for."""
+        state, run = self._state, job.run
+        if draft is None or not run.may_try(state.is_alone):
+            return False
+        if (candidate := run.candidate) and candidate.origin != draft.proposal.checkpoint:
+            is_all_but_started = candidate.asked_at is not None and candidate.draft is None
+            if is_all_but_started or run.hostless_draft == draft.proposal.checkpoint:
+                return False
+            self._candidates.abandon(job)
+        run.from_draft, run.platform = draft, draft.proposal.platform
+        patience, is_unripe = self._queue.patience(job), partial(self._queue.is_unripe, job)
+        if not (run.candidate or self._candidates.begin_from(job, draft, patience, is_unripe)):
+            run.from_draft, run.platform, run.hostless_draft = None, None, draft.proposal.checkpoint
+            return False
+        self.enter(job, RunPhase.PREPARING)
+        self._prepare(job, state.holders(job, draft.proposal.checkpoint), lost, is_dead)
+        return True
 
     def move(self, job: Job, runner: Host, move: Move) -> bool:
         """Take the job from a healthy runner that has just saved it. False if there is no better place."""
@@ -106,15 +122,18 @@ class Restoring:
                 self._state.note(job, _shown(job), *reasons.being_restored(job, job.run.candidate.host))
             elif job.record.reason_code == Reason.NO_ROOM_ON_HOSTS:
                 self._state.note(job, JobState.QUEUED)
-        elif lost is None or is_dead:
+        elif job.run.from_draft is None and (lost is None or is_dead):
             self._claim(job, *ready, lost)
-        elif not job.run.trial_failed:
+        elif job.run.may_try(self._state.is_alone):
             self._claim(job, *ready, lost, on_trial=True)
-        elif self._may_take_over(job, lost, ready[0], lost.since):
+        elif lost and self.may_take_over(
+            lost, job.run.started_at, ready[0], lost.since, lost.since - job.unsaved_since
+        ):
             self._claim(job, *ready, lost)
 
-    def _wait(self, job: Job, is_dead: bool) -> None:
+    def wait(self, job: Job, *, is_dead: bool) -> None:
         state, tuning = self._state, self._state.tuning
+        self.enter(job, RunPhase.WAITING)
         if job.is_restore and not self._queue.has(job):
             self._candidates.free_a_move_target_for(job)
             job.run.reserved = ()  # a restore that must wait goes before the queue
@@ -161,41 +180,16 @@ class Restoring:
             # Not sooner, since a host that arrives empty may be a clone, with its twin just behind it.
             state.change(job, Hold(reasons.all_gone(checkpoint), Reason.ALL_COPIES_GONE))
 
-    def _judge_trial(self, job: Job, trial: Placement, lost: Host | None, is_dead: bool) -> None:
-        state, run = self._state, job.run
-        host = state.fleet.hosts[trial.host]
-        instance = job.instance_of(trial, host)
-        if run.trial_started_at is None:
-            run.trial_started_at = state.clock.now
-        is_unheard = not host.has_told_of(job.id) if host.in_touch else state.detector.is_in_grace()
-        if is_unheard:
-            state.clock.again_in(state.tuning.retry_seconds)
-        elif not host.in_touch or instance is None or instance.ending:
-            if instance and instance.ending:
-                state.health.back_off(job, host, state.tuning.recheck_seconds)
-                run.trial_failed = True
-            reason = f"Its trial start on {host.name} was lost."
-            state.change(job, Note(JobState.RESTORING, reason, void_trial=True, code=Reason.TRIAL_LOST))
-        elif (
-            lost is None
-            or is_dead
-            or (
-                instance.phase is Phase.FINISHING
-                and not state.detector.is_excused(lost, run.started_at, host)
-            )
-            or self._may_take_over(job, lost, host, run.trial_started_at)
-        ):
-            self._claim(job, host, instance, lost)
-        else:
-            state.note(job, JobState.RESTORING, *reasons.on_trial(lost, host))
-
-    def _may_take_over(self, job: Job, lost: Host, successor: Host, counted_from: float) -> bool:
-        state, unsaved = self._state, lost.since - job.unsaved_since
+    def may_take_over(
+        self, lost: Host, started_at: float | None, successor: Host, counted_from: float, unsaved: float
+    ) -> bool:
+        """From an instance that started then, and fell silent with so much work that the successor lacks."""
+        state = self._state
         patience = state.tuning.trial_seconds(unsaved)
         return (
             state.clock.reached(min(counted_from + min(unsaved, patience), lost.since + 2 * patience))
             and not state.detector.is_in_grace()
-            and not state.detector.is_excused(lost, job.run.started_at, successor)
+            and not state.detector.is_excused(lost, started_at, successor)
         )
 
     def _claim(
@@ -214,9 +208,17 @@ class Restoring:
             clock = self._state.clock
             ran = max(0.0, (clock.now if why else clock.earliest_for(job.run.heard_at)) - job.run.started_at)
             ran = min(ran, job.run.ran_at_most)
+        last = job.instance_of(job.record.runner, old) if old and job.record.runner else None
+        outcome = last.ending.outcome if last and last.ending else None
         if old and not why:
-            why = reasons.fate_of(old)
-        self._state.change(job, Claim(host.name, ready.ticket, ready.origin, on_trial, ran, why))
+            why = (outcome and outcome.detail) or reasons.fate_of(old)
+        claim = Claim(host.name, ready.ticket, ready.origin, on_trial, ran, why, outcome)
+        if draft := job.run.from_draft:
+            age, behind = self._state.clock.now - draft.at, ran - draft.proposal.ran_seconds
+            claim = replace(claim, behind=max(0.0, behind), draft=draft.proposal, draft_age=max(0.0, age))
+        elif old and on_trial:
+            claim = replace(claim, behind=max(0.0, old.since - job.unsaved_since))
+        self._state.change(job, claim)
 
 
 def _shown(job: Job) -> JobState:

@@ -5,8 +5,9 @@ from tidepool.model.host_messages import Ask, InstanceReport, Phase
 from tidepool.model.job import Cause, Ending, JobState, Placement
 from tidepool.model.platforms import ANYWHERE, Platform
 from tidepool.model.reasons import Reason
-from tidepool.model.site_messages import End, Grow, Note, SaveAnswer
+from tidepool.model.site_messages import End, Grow, SaveAnswer
 from tidepool.site.copies.keeper import Keeper
+from tidepool.site.copies.origins import newest_draft
 from tidepool.site.copies.rescue import note_halted, rescue
 from tidepool.site.copies.save import Asked
 from tidepool.site.copies.saving import Saving
@@ -74,6 +75,8 @@ class Running:
                 self._run(job, placement, runner, instance)
             return
         job.run.move_after = job.run.leaves_for = None
+        if not asked and self._resumes_from_draft(job, runner, ending):
+            return
         if not (ending and ending.outcome.is_success) and rescue(self._state, self._keeper, job, runner):
             self._restoring.enter(job, RunPhase.RESCUING)
         elif instance and ending and not parked_on(job, runner):  # which that would rule out
@@ -82,6 +85,22 @@ class Running:
             self._state.change(job, SaveAnswer(requests.is_met(job, asked)))
         else:
             self._replace(job, runner)
+
+    def _resumes_from_draft(self, job: Job, runner: Host, ending: Ending | None) -> bool:
+        """Unless its host has ended it for more than leaving the pool, which the ledger must learn."""
+        state, verdict = self._state, self._state.detector.verdict(runner)
+        if ending and (ending.outcome.cause is not Cause.LOST or runner.state.is_lent):
+            return False
+        if verdict is Verdict.UNKNOWN or self._may_be_a_clone(job, runner, verdict):
+            return False
+        draft = newest_draft(state, job, runner)
+        return self._restoring.resume(
+            job, runner, draft, is_dead=bool(ending) or verdict is not Verdict.SUSPECT
+        )
+
+    def _may_be_a_clone(self, job: Job, runner: Host, verdict: Verdict) -> bool:
+        is_unmet = verdict is Verdict.ALIVE and job.run.started_at is None and job.record.lost_at is None
+        return is_unmet and self._state.detector.may_have_twin(runner)
 
     def _gives_up(self, job: Job, asked: Asked, runner: Host, instance: InstanceReport) -> bool:
         """Its latest draft is then the best that can be saved."""
@@ -114,9 +133,6 @@ class Running:
             self._restoring.enter(job, RunPhase.RUNNING if job.run.move_after is None else RunPhase.MOVING)
         if is_at_work and not instance.is_restoring:
             self._prove(job, runner, instance)
-        if job.record.trial:
-            state.change(job, Note(shown, "", void_trial=True))
-            return
         if (move := self._restoring.find_slot(job, move)) is None:
             self._candidates.abandon(job)
         elif move.is_forced:
@@ -212,12 +228,7 @@ class Running:
     def _replace(self, job: Job, runner: Host) -> None:
         state, saved = self._state, job.record.saved
         verdict = state.detector.verdict(runner)
-        if (
-            verdict is Verdict.ALIVE
-            and job.run.started_at is None
-            and job.record.lost_at is None
-            and state.detector.may_have_twin(runner)
-        ):
+        if self._may_be_a_clone(job, runner, verdict):
             self._restoring.enter(job, RunPhase.GRACE)
         elif verdict in (Verdict.ALIVE, Verdict.DEAD):  # if it is alive, it has reported without the instance
             may_return = (runner.is_leaving or not runner.in_touch) and parked_on(job, runner)

@@ -23,6 +23,7 @@ from tidepool.model.campuses import allows
 from tidepool.model.errors import Code, Subcode, TidepoolError
 from tidepool.model.ids import Digest, HostName, JobId, UserName, submission_of, task_of
 from tidepool.model.job import JobRecord
+from tidepool.model.line import placements_of
 from tidepool.model.spec import Bundle
 from tidepool.model.units import format_size
 
@@ -139,9 +140,9 @@ class Storage:
         return self._jobs.owned_job(user, job)[1]
 
     def for_upload(self, host: HostName, job: JobId) -> JobRecord:
-        """Only the runner may upload output or results."""
+        """Only the runner may upload, and a trial, whose output precedes its adoption (rule 2)."""
         record = self.record(job)
-        if not (record and record.runner and record.runner.host == host and self._directory.usable(host)):
+        if not (record and self._directory.usable(host) and host in (p.host for p in placements_of(record))):
             raise TidepoolError(Code.FORBIDDEN, f"{host} is not the runner of job {job[:80]}.")
         return record
 
@@ -389,7 +390,7 @@ class Storage:
             self.drop_if_unused(user, digest)
 
     def _is_named(self, host: HostName, record: JobRecord) -> bool:
-        placed = [placement.host for placement in (record.runner, record.trial) if placement]
+        placed = [placement.host for placement in placements_of(record)]
         return host in (*placed, *record.holders, *self._jobs.invited.get(record.id, ()))
 
     def _require_room(

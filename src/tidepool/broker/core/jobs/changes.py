@@ -18,10 +18,11 @@ from tidepool.broker.core.placement.dispatch import Dispatcher
 from tidepool.broker.core.schema import is_oversized
 from tidepool.broker.core.settings import Clock
 from tidepool.broker.signer import Signer, is_of_series
+from tidepool.model import line
 from tidepool.model.campuses import allows
 from tidepool.model.fleet import HostInfo, bound_platform
 from tidepool.model.growth import grown_to
-from tidepool.model.ids import CampusName, HostName, submission_of, task_of
+from tidepool.model.ids import CampusName, HostName, Ticket, submission_of, task_of
 from tidepool.model.job import (
     FINAL_STATES,
     Cause,
@@ -110,6 +111,9 @@ class Changes:
             return
         self._outbox.boundary()
         self._jobs.put(family, old, new, answers=change.version)
+        if isinstance(action, Save) and action.adopts and new.checkpoint != old.checkpoint:
+            before, old = old, transitions.adopted(old)  # which the same write may go on to hold
+            self._histories.follow(before, old, "")
         if old.runner is not new.runner or old.trial is not new.trial:
             ran = action.ran_seconds if isinstance(action, End | Claim) else 0.0
             self._histories.follow(old, new, *_account(old, new, action), ran)
@@ -118,7 +122,9 @@ class Changes:
 
     def _decide(self, record: JobRecord, spec: JobSpec, action: Action) -> JobRecord:
         if isinstance(action, Save | End) and self._rests_on_a_lost_disk(record, action):
-            _runner_of(record, action.epoch if isinstance(action, End) else action.proposal.checkpoint.epoch)
+            _on_the_line(
+                record, action.epoch if isinstance(action, End) else action.proposal.checkpoint.epoch
+            )
             state = transitions.waiting_state(record)
             return transitions.closed(record, state, UPLOADS_LOST, code=Reason.LEDGER_RECOVERED)
         match action:
@@ -158,12 +164,10 @@ class Changes:
                 assert_never(action)
 
     def _draft(self, record: JobRecord, draft: Skip) -> JobRecord:
-        _check_is_next(record, draft.checkpoint)
+        _check_is_next(_on_the_line(record, draft.checkpoint.epoch), draft.checkpoint)
         at = None if draft.age is None else self._clock.wall - draft.age
         kept = self._abridged(record, draft.proposal) if draft.proposal else None
-        return replace(
-            record, version=record.version + 1, draft=draft.checkpoint, drafted_at=at, draft_proposal=kept
-        )
+        return replace(line.with_draft(record, draft.checkpoint, at, kept), version=record.version + 1)
 
     def _abridged(self, record: JobRecord, proposal: Proposal) -> Proposal | None:
         """With one receipt for each stream, so that the record stays small. None if it cannot be saved."""
@@ -188,8 +192,14 @@ class Changes:
 
     def _save(self, record: JobRecord, save: Save) -> JobRecord:
         proposal = save.proposal
-        runner = _runner_of(record, proposal.checkpoint.epoch)
-        self._host(runner.host)
+        self._host(
+            _runner_of(_on_the_line(record, proposal.checkpoint.epoch), proposal.checkpoint.epoch).host
+        )
+        if save.adopts:
+            record = self._adopt(record, save.adopts)
+        runner = record.runner
+        if runner is None:
+            raise RefusedError("only a save that adopts a trial may be of its work")
         if proposal.checkpoint != record.draft:
             _check_is_next(record, proposal.checkpoint)
         if runner.host in save.holders:
@@ -209,7 +219,6 @@ class Changes:
             reason="",
             reason_code="",
             lost_at=None,
-            trial=None,
             draft=None,
             drafted_at=None,
             draft_proposal=None,
@@ -236,40 +245,72 @@ class Changes:
             failed_restores=(),
             save_request=record.pending_save,
         )
+        if line.is_only_trial_from(record, proposal.checkpoint):
+            new = replace(new, state=record.state, lost_at=record.lost_at)
+        else:
+            new = line.with_trials(new, ())
         if growth and growth > self._storage.quota_left(record.user):
             return replace(_held_for(new, Outcome(Cause.OVER_QUOTA)), version=new.version)
         return new
 
+    def _adopt(self, record: JobRecord, ticket: Ticket) -> JobRecord:
+        if record.trial is None or record.trial.ticket != ticket:
+            raise RefusedError("that ticket is not the job's latest trial")
+        if line.trials_of(record)[-1].origin != record.checkpoint:
+            for placement in line.placements_of(record):  # a revoked host's work is not taken
+                self._host(placement.host)
+        return replace(transitions.adopted(record), campus=self._host(record.trial.host).campus)
+
     def _claim(self, record: JobRecord, spec: JobSpec, claim: Claim) -> JobRecord:
-        host = self._host(claim.host)
-        if claim.origin != record.checkpoint:
-            raise RefusedError("the candidate does not descend from the saved checkpoint")
+        host, version = self._host(claim.host), record.version + 1
         if not allows(spec.campuses, host.campus):  # which would then look after the job
             raise RefusedError(f"{host.name} is outside the job's campuses")
-        promotes = _names(record.trial, claim)
-        offer = None if promotes else host.offer  # a trial already runs, whatever its host has since become
-        if offer and not offer.suits(spec):
+        if _names(record.trial, claim) and not claim.on_trial:  # it runs, whatever its host has since become
+            if line.trials_of(record)[-1].origin != record.checkpoint:  # as a controller of 0.5.1 would ask
+                return replace(line.with_trials(record, ()), version=version)
+            if claim.origin == record.checkpoint:
+                return replace(self._adopt(record, claim.ticket), version=version)
+        draft = self._origin_of(record, claim)
+        if host.offer and not host.offer.suits(spec):
             raise RefusedError(f"{host.name} does not suit the job")
-        if offer and (lack := offer.lacks(bound_platform(record, spec))):
+        if host.offer and (
+            lack := host.offer.lacks(draft.platform if draft else bound_platform(record, spec))
+        ):
             raise RefusedError(f"{host.name} lacks {lack}")
-        if _names(record.runner, claim) or (promotes and claim.on_trial):
+        if any(_names(each, claim) for each in line.placements_of(record)):
             raise RefusedError("that ticket has already been granted an epoch")
-        if self._directory.is_drained(host) and not promotes:  # it may have been called empty
+        if self._directory.is_drained(host):  # it may have been called empty
             raise RefusedError(f"{host.name} is drained")
-        epoch = record.trial.epoch if record.trial and promotes else record.last_epoch + 1
-        placement = Placement(claim.host, claim.ticket, epoch)
+        placement = Placement(claim.host, claim.ticket, record.last_epoch + 1)
         if claim.on_trial:
-            return replace(record, version=record.version + 1, trial=placement, last_epoch=epoch)
+            trial = claim.trial(placement)
+            new = line.with_trial(record, trial, draft, self._clock.wall - claim.draft_age)
+            if len(new.trials) > line.MOST_TRIALS:
+                raise RefusedError("the job has too many trials")
+            return replace(new, version=version)
         state = JobState.FINISHING if record.saved and record.saved.end else JobState.RUNNING
         return replace(
             transitions.closed(record, state, ""),
             campus=host.campus,
-            epoch=epoch,
-            last_epoch=max(epoch, record.last_epoch),
+            epoch=placement.epoch,
+            last_epoch=placement.epoch,
             runner=placement,
             has_lost_end=False,
             salvaged_end=None,
         )
+
+    def _origin_of(self, record: JobRecord, claim: Claim) -> Proposal | None:
+        """The draft from which the candidate was prepared, or None for the saved checkpoint."""
+        if claim.origin == record.checkpoint:
+            return None
+        draft = claim.draft
+        if not (claim.on_trial and draft and draft.checkpoint == claim.origin):
+            raise RefusedError("the candidate does not descend from the saved checkpoint")
+        seen = _on_the_line(record, draft.checkpoint.epoch)
+        self._host(_runner_of(seen, draft.checkpoint.epoch).host)
+        if draft.checkpoint != seen.draft:
+            _check_is_next(seen, draft.checkpoint)
+        return self._abridged(record, draft) or replace(draft, receipts=())
 
     def _set_holders(self, record: JobRecord, change: SetHolders) -> JobRecord:
         if change.checkpoint != record.checkpoint:
@@ -404,6 +445,12 @@ def _runner_of(record: JobRecord, epoch: int) -> Placement:
     return record.runner
 
 
+def _on_the_line(record: JobRecord, epoch: int) -> JobRecord:
+    """The record as the runner or trial with that epoch sees it."""
+    _runner_of(seen := line.seen_by(record, epoch), epoch)
+    return seen
+
+
 def _check_is_next(record: JobRecord, checkpoint: Checkpoint) -> None:
     _runner_of(record, checkpoint.epoch)
     if record.saved and record.saved.end:
@@ -430,12 +477,11 @@ def _note(record: JobRecord, note: Note, wall: float) -> JobRecord:
     seeks_host = note.state in (JobState.RESTORING, JobState.STRANDED) and note.code != Reason.RESUMING
     is_lost = note.lost_seconds is not None or seeks_host
     noted = replace(
-        record,
+        line.without_top(record) if note.void_trial else record,
         state=JobState.FINISHING if end_is_saved and note.state is JobState.RUNNING else note.state,
         reason=transitions.clipped(note.reason),
         reason_code=note.code[:MAX_CODE],
         lost_at=(record.lost_at or wall - (note.lost_seconds or 0.0)) if record.runner and is_lost else None,
-        trial=None if note.void_trial else record.trial,
     )
     if noted == record:
         raise RefusedError("the record already says so")  # or a corrected note would be repeated for ever

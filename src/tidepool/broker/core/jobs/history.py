@@ -12,8 +12,9 @@ from tidepool.broker.core.placement.directory import Directory
 from tidepool.broker.core.schema import LedgerRows, Table
 from tidepool.broker.core.settings import Clock
 from tidepool.model.ids import HostName, JobId
-from tidepool.model.job import Cause, JobRecord, JobState, Outcome, Placement
+from tidepool.model.job import Cause, Checkpoint, JobRecord, JobState, Outcome, Placement, Trial
 from tidepool.model.limits import MAX_HISTORY
+from tidepool.model.line import placements_of, seen_by, trials_of
 from tidepool.model.views import InstanceView
 
 MAX_HISTORY_BYTES = 256 << 10
@@ -64,43 +65,77 @@ class Histories:
             return
         instances = {each.epoch: each for each in self.of(new.id)}
         number = new.saved.checkpoint.number if new.saved else 0
-        for placement in (old.runner, old.trial):
-            if placement and new.has_closed(placement.epoch) and placement.epoch in instances:
-                ended = replace(
-                    instances[placement.epoch], ended_at=self._clock.wall, saved_checkpoint=number
-                )
-                if placement is old.runner:
-                    kept_until = max(ended.started_at, new.saved.captured_at if new.saved else 0.0)
-                    unsaved = max(0.0, (old.lost_at or self._clock.wall) - kept_until)
-                    if outcome and outcome.used and new.saved and new.saved.checkpoint.epoch == ended.epoch:
-                        unsaved = min(unsaved, max(0.0, ran - new.saved.ran_seconds))  # it stood still
-                    ended = replace(ended, stopped_at=old.lost_at, unsaved_seconds=unsaved)
-                    if outcome or new.runner:  # otherwise no host or controller has said
-                        ended = replace(ended, ran_seconds=max(ran, new.ran_seconds - old.ran_seconds))
-                if placement is old.trial:
-                    ended = replace(ended, ended="its trial start was not needed")
-                elif outcome:
-                    ended = replace(
-                        ended, ended=clipped(why), cause=outcome.cause, exit_code=outcome.shown_code
-                    )
-                elif old.lost_at and new.state in (JobState.HELD, JobState.CANCELLED):
-                    ended = replace(ended, ended=clipped(f"its host was lost; then: {why}"))
-                else:
-                    ended = replace(ended, ended=clipped(why))
-                instances[placement.epoch] = ended
-        for placement in (new.runner, new.trial):
-            if placement:
-                started = instances.get(placement.epoch) or self._started(placement, number)
-                instances[placement.epoch] = replace(started, on_trial=placement is new.trial)
+        placed, trials = placements_of(old), trials_of(old)
+        is_adoption = new.runner is not None and new.runner == old.trial
+        heirs = dict(zip(reversed(placed[:-1]), reversed(trials), strict=False)) if is_adoption else {}
+        for placement in placed:
+            if not (new.has_closed(placement.epoch) and placement.epoch in instances):
+                continue
+            ended = replace(instances[placement.epoch], ended_at=self._clock.wall, saved_checkpoint=number)
+            heir = heirs.get(placement)
+            if heir and heir.origin and heir.origin != old.checkpoint:
+                ended = self._handed_on(ended, seen_by(old, placement.epoch), heir, heir.origin)
+            elif placement is old.runner and heir and old.trials:
+                ended = self._ended(ended, old, new, why or heir.why, heir.outcome, heir.replaced_seconds)
+            elif placement is old.runner:
+                ended = self._ended(ended, old, new, why, outcome, ran)
+            else:
+                ended = replace(ended, ended="its trial start was not needed")
+            instances[placement.epoch] = ended
+        origins = {each.placement: each.origin for each in trials_of(new)}
+        for placement in placements_of(new):
+            origin = origins.get(placement, new.checkpoint)
+            started = instances.get(placement.epoch) or self._started(placement, origin, new)
+            instances[placement.epoch] = replace(started, on_trial=placement in origins)
         self._store(new, list(instances.values()))
+
+    def _ended(
+        self,
+        ended: InstanceView,
+        old: JobRecord,
+        new: JobRecord,
+        why: str,
+        outcome: Outcome | None,
+        ran: float,
+    ) -> InstanceView:
+        """A runner whose work since the saved checkpoint is lost."""
+        kept_until = max(ended.started_at, new.saved.captured_at if new.saved else 0.0)
+        unsaved = max(0.0, (old.lost_at or self._clock.wall) - kept_until)
+        if outcome and outcome.used and new.saved and new.saved.checkpoint.epoch == ended.epoch:
+            unsaved = min(unsaved, max(0.0, ran - new.saved.ran_seconds))  # it stood still
+        ended = replace(ended, stopped_at=old.lost_at, unsaved_seconds=unsaved)
+        if outcome or new.runner:  # otherwise no host or controller has said
+            ended = replace(ended, ran_seconds=max(ran, new.ran_seconds - old.ran_seconds))
+        if outcome:
+            return replace(ended, ended=clipped(why), cause=outcome.cause, exit_code=outcome.shown_code)
+        if old.lost_at and new.state in (JobState.HELD, JobState.CANCELLED):
+            return replace(ended, ended=clipped(f"its host was lost; then: {why}"))
+        return replace(ended, ended=clipped(why))
+
+    def _handed_on(
+        self, ended: InstanceView, seen: JobRecord, heir: Trial, draft: Checkpoint
+    ) -> InstanceView:
+        """A runner or trial whose draft an adopted line went on from."""
+        stopped_at = (seen.drafted_at or self._clock.wall) + heir.behind
+        return replace(
+            ended,
+            on_trial=False,
+            ended=heir.why,
+            cause=heir.outcome.cause if heir.outcome else None,
+            saved_checkpoint=draft.number,
+            stopped_at=min(max(stopped_at, ended.started_at), self._clock.wall),
+            unsaved_seconds=heir.behind,
+            ran_seconds=max(heir.replaced_seconds, heir.ran_before - seen.ran_seconds),
+        )
 
     def forget(self, job: JobId) -> None:
         if self.encoded.pop(job, None):
             self._outbox.delete(Table.HISTORY.key(job))
 
-    def _started(self, placement: Placement, resumed_from: int) -> InstanceView:
-        host = self._directory.lines[placement.host]
-        return InstanceView(placement.epoch, host.name, host.lab, host.campus, resumed_from, self._clock.wall)
+    def _started(self, placement: Placement, origin: Checkpoint | None, record: JobRecord) -> InstanceView:
+        host, number = self._directory.lines[placement.host], origin.number if origin else 0
+        started = InstanceView(placement.epoch, host.name, host.lab, host.campus, number, self._clock.wall)
+        return replace(started, from_draft=origin != record.checkpoint)
 
     def _store(self, record: JobRecord, instances: list[InstanceView]) -> None:
         encoded = msgspec.msgpack.encode(instances)

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from tidepool.broker.core.jobs.family import raised
 from tidepool.model.ids import HostName, JobId, submission_of
 from tidepool.model.job import JobRecord, JobState, SaveRequest
+from tidepool.model.line import seen_by
 from tidepool.model.reasons import Reason
 from tidepool.model.views import ReleaseRequest
 
@@ -67,12 +68,29 @@ def closed(
         lost_at=None,
         runner=None,
         trial=None,
+        trials=(),
         draft=None,
         drafted_at=None,
         draft_proposal=None,
         save_request=unmet(record.save_request) if state is not JobState.SUCCEEDED else None,
         ran_seconds=total_seconds(record, ran_seconds),
         former_holders=former_holders(record, [record.runner.host] if record.runner else []),
+    )
+
+
+def adopted(record: JobRecord) -> JobRecord:
+    """Its top trial is the runner, and every other instance is closed. The version stays."""
+    assert record.trial is not None
+    former = former_holders(record, [record.runner.host] if record.runner else [])
+    return replace(
+        seen_by(record, record.trial.epoch),
+        state=JobState.FINISHING if record.saved and record.saved.end else JobState.RUNNING,
+        reason="",
+        reason_code="",
+        lost_at=None,
+        former_holders=former,
+        has_lost_end=False,
+        salvaged_end=None,
     )
 
 

@@ -14,6 +14,7 @@ from tidepool.broker.core.placement.directory import Directory
 from tidepool.broker.core.placement.dispatch import Dispatcher
 from tidepool.broker.core.schema import Appointment, LedgerRows, Table
 from tidepool.broker.core.settings import Clock, Settings
+from tidepool.broker.signer import Signer
 from tidepool.model.fleet import CampusPlan
 from tidepool.model.host_messages import handshake_seconds
 from tidepool.model.ids import Address, CampusName, task_of
@@ -52,7 +53,9 @@ class Assignments:
         dispatcher: Dispatcher,
         clock: Clock,
         settings: Settings,
+        signer: Signer,
     ) -> None:
+        self._signer = signer
         self._outbox = outbox
         self._members = members
         self._directory = directory
@@ -297,4 +300,6 @@ class Assignments:
             for job, family in self._jobs.on_campus[campus].items()
             if (record := self._jobs.record(family, task_of(job)))
         )
-        return Assign(self.plans(), tuple(self._directory.lines.values()), jobs)
+        return Assign(
+            self.plans(), tuple(self._directory.lines.values()), jobs, self._signer.line_key(campus)
+        )

@@ -1,0 +1,105 @@
+"""A job's line: its runner, and the trials that go on from the runner's work. See journal/trials.md.
+
+    saved -- runner -- draft -- trial -- draft -- trial -- draft
+
+Each trial started from the draft of the instance below it, or from the saved checkpoint.
+These functions leave the record's version alone, and none changes what is saved or committed.
+"""
+
+from msgspec.structs import replace
+
+from tidepool.model.job import Checkpoint, JobRecord, Placement, Proposal, Saved, Trial
+
+TRIALS = "trials"  # the feature of a host that understands lines
+MOST_TRIALS = 6  # keeps a job's record small
+
+
+def trials_of(record: JobRecord) -> tuple[Trial, ...]:
+    """A broker of 0.5.1 records only the placement, of a trial from the saved checkpoint."""
+    if record.trial and not record.trials:
+        return (Trial(record.trial, record.checkpoint, saved_seconds(record)),)
+    return record.trials
+
+
+def placements_of(record: JobRecord) -> list[Placement]:
+    """From the bottom up."""
+    placed = [each.placement for each in trials_of(record)]
+    return [record.runner, *placed] if record.runner else placed
+
+
+def saved_seconds(record: JobRecord) -> float:
+    """For which the job had run when its saved checkpoint was captured."""
+    return record.committed(record.saved).ran_seconds if record.saved else record.ran_seconds
+
+
+def seen_by(record: JobRecord, epoch: int) -> JobRecord:
+    """As if that trial were the runner. Until it has a draft of its own, its unsaved origin is the draft."""
+    if record.trial is None:
+        return record
+    latest: JobRecord | Trial = record
+    for trial in trials_of(record):
+        if trial.draft or trial.origin == record.checkpoint:
+            latest = trial
+        if trial.placement.epoch == epoch:
+            return replace(
+                record,
+                runner=trial.placement,
+                epoch=epoch,
+                trial=None,
+                trials=(),
+                ran_seconds=trial.ran_before,
+                draft=latest.draft,
+                drafted_at=latest.drafted_at,
+                draft_proposal=latest.draft_proposal,
+            )
+    return record
+
+
+def is_only_trial_from(record: JobRecord, draft: Checkpoint) -> bool:
+    """Whether the line is still whole once that draft of the runner's has been saved."""
+    return [(each.origin, each.draft) for each in record.trials] == [(draft, None)]
+
+
+def with_trials(record: JobRecord, trials: tuple[Trial, ...]) -> JobRecord:
+    top = trials[-1].placement if trials else None
+    last_epoch = max(record.last_epoch, top.epoch if top else 0)
+    return replace(record, trial=top, trials=trials, last_epoch=last_epoch)
+
+
+def with_draft(record: JobRecord, draft: Checkpoint, at: float | None, kept: Proposal | None) -> JobRecord:
+    """Trials above the instance that captured it no longer descend from its latest, and are closed."""
+    below = tuple(each for each in trials_of(record) if each.placement.epoch <= draft.epoch)
+    if not below:
+        return with_trials(replace(record, draft=draft, drafted_at=at, draft_proposal=kept), ())
+    return with_trials(
+        record, (*below[:-1], replace(below[-1], draft=draft, drafted_at=at, draft_proposal=kept))
+    )
+
+
+def without_top(record: JobRecord) -> JobRecord:
+    return with_trials(record, trials_of(record)[:-1])
+
+
+def with_trial(record: JobRecord, trial: Trial, draft: Proposal | None, at: float) -> JobRecord:
+    """`draft` is what it starts from, captured `at`. None for the saved checkpoint."""
+    if draft is None:
+        return with_trials(record, (replace(trial, ran_before=saved_seconds(record)),))
+    # The trial's host has all of it, so it no longer builds on anything.
+    record = with_draft(record, draft.checkpoint, at, replace(draft, base=None))
+    ran = seen_by(record, draft.checkpoint.epoch).ran_seconds + draft.ran_seconds
+    return with_trials(record, (*record.trials, replace(trial, ran_before=ran)))
+
+
+def as_if_saved(record: JobRecord, draft: Proposal) -> JobRecord:
+    """What an instance that starts from that draft is prepared with."""
+    saved = Saved(
+        draft.checkpoint,
+        draft.size,
+        0.0,
+        draft.end,
+        draft.ran_seconds,
+        cost=draft.cost,
+        platform=draft.platform,
+    )
+    use = draft.use.joined(record.use) if draft.use else record.use
+    return replace(record, saved=saved, output=draft.output, use=use)
