@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from drills.chaos.layout import MIB, grid
-from tests.chaos.scripted import Pool
+from tests.chaos.scripted import LONG, Pool
 from tests.site.test_site_drafts import HEAVY, THIN, drafts_ahead, record
 from tidepool.model.fleet import CampusPlan, LabPlan
 

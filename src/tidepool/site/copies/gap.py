@@ -40,7 +40,7 @@ class Gap:
     def _sources(self, job: Job, copy: Wanted) -> list[Host]:
         state = self._state
         if copy.role is Role.DRAFT:
-            return [runner] if (runner := state.runner_of(job)) and runner.in_touch else []
+            return [host for host in state.sources(job, copy.checkpoint) if host is state.runner_of(job)]
         is_saved = copy.checkpoint == job.record.checkpoint
         have = state.holders(job, copy.checkpoint) if is_saved else state.sources(job, copy.checkpoint)
         return have + self._transfers.receivers(job, copy.checkpoint) if copy.role is Role.HOLDER else have

@@ -67,14 +67,17 @@ class Candidates:
         keepers = keepers_of(state, job, draft)
 
         def is_unfit(host: Host) -> bool:
-            if not host.knows_lines or no_better(host) or (host is lost and host not in keepers):
+            only_sends = host not in keepers and host.can_send(job.id, draft.proposal.checkpoint)
+            if only_sends or not host.knows_lines or no_better(host):
                 return True
             return not could_be_saved_from(state, job, host)
 
         at_hand = [host for host in keepers if job.has_slot_on(host) and not is_unfit(host)]
         host = self._pick(job, at_hand, 0.0, lambda each: each not in at_hand) if at_hand else None
         based = [*keepers, *(state.holders(job, saved) if saved else ())]
-        if host := host or self._pick(job, based or [*filter(None, [lost])], patience, is_unfit, may_share=True):
+        if host := host or self._pick(
+            job, based or [*filter(None, [lost])], patience, is_unfit, may_share=True
+        ):
             self._book(job, host, based)
         return host is not None
 

@@ -10,8 +10,9 @@
 
 from tidepool.model.host_messages import InstanceReport, Parked, Persist, Stay
 from tidepool.model.job import Checkpoint, JobState
+from tidepool.model.line import seen_by
 from tidepool.model.reasons import Reason
-from tidepool.model.site_messages import Note, Skip
+from tidepool.model.site_messages import Skip
 from tidepool.site.copies.keeper import Keeper
 from tidepool.site.copies.save import Capture, SavePhase
 from tidepool.site.fleet import Host
@@ -23,9 +24,12 @@ QUICK_SAVE_SECONDS = 20.0  # by which a save elsewhere may put off a host's retu
 RESTORE_SECONDS = 60.0  # what going elsewhere is taken to cost, with the copies that it makes necessary
 
 
-def parked_on(job: Job, runner: Host) -> Parked | None:
-    """The last capture of the job's runner, if it is on that host's disk and can still be saved."""
-    holding, record = runner.holdings.get(job.id), job.record
+def parked_on(job: Job, runner: Host, epoch: int = 0) -> Parked | None:
+    """The last capture of the job's runner, if it is on that host's disk and can still be saved.
+
+    `epoch` names an instance below the top of the job's line instead.
+    """
+    holding, record = runner.holdings.get(job.id), seen_by(job.recorded, epoch) if epoch else job.record
     parked = holding.parked if holding and not (runner.is_revoked or runner.is_erased_now) else None
     if parked is None or parked.checkpoint.epoch != record.epoch:
         return None
@@ -103,7 +107,7 @@ class Returns:
     def _awaited(self, job: Job, runner: Host, instance: InstanceReport | None) -> Host | None:
         state, record, detector = self._state, job.record, self._state.detector
         parked = parked_on(job, runner)
-        if job.run.candidate or record.trial:
+        if job.run.candidate:
             return None
         # An agent may go before its last word is heard.
         if (parked or (instance.ending is None if instance else not runner.run)) and detector.is_due_back(
@@ -131,27 +135,19 @@ class Returns:
         return runner.leaves_since - since + RESTORE_SECONDS < runner.back_in
 
     def _takes_up(self, job: Job, runner: Host, parked: Parked) -> bool:
-        """Makes the capture the job's draft. From then on it is rescued like any other."""
+        """Makes the capture the job's draft. From then on it is resumed from like any other."""
         state, record, now = self._state, job.record, self._state.clock.now
         is_named = parked.checkpoint == record.draft
         if is_named and (job.save.draft or record.draft_proposal):
             return False
-        saved = record.saved
-        work = parked.ran_seconds - (
-            saved.ran_seconds if saved and saved.checkpoint.epoch == record.epoch else 0
-        )
-        if record.trial and job.run.trial_started_at is not None and now - job.run.trial_started_at > work:
-            return False
+        work = record.ran_seconds + parked.ran_seconds - job.saved_seconds
         if parked.proposal is None:  # its output is on its way to the vault
             return not state.clock.reached(runner.since + max(work, RESTORE_SECONDS))
         self._set_aside(job)
-        if record.trial:
-            why = f"{runner.name} is back with later work."
-            state.change(job, Note(JobState.RESTORING, why, void_trial=True, code=Reason.HOST_RESTARTS))
-        elif is_named:
+        if is_named:
             job.save.draft_found(Capture(parked.proposal, now))
             return False
-        elif parked.checkpoint.number == record.next_number:
+        if parked.checkpoint.number == record.next_number:
             state.change(job, Skip(parked.checkpoint, 0.0, parked.proposal))
         elif parked.follows and parked.follows.number == record.next_number:
             state.change(job, Skip(parked.follows))

@@ -8,7 +8,7 @@ from math import inf
 
 from tidepool.model.host_messages import InstanceReport, Phase
 from tidepool.model.job import Cause, JobState, Placement, Trial
-from tidepool.model.line import placements_of, trials_of
+from tidepool.model.line import placements_of, seen_by, trials_of
 from tidepool.model.reasons import Reason
 from tidepool.model.site_messages import Claim, Note
 from tidepool.site.copies.keeper import Keeper
@@ -19,6 +19,7 @@ from tidepool.site.fleet import Host
 from tidepool.site.job import Job, RunPhase
 from tidepool.site.reconcile import reasons, requests
 from tidepool.site.reconcile.restoring import Restoring
+from tidepool.site.reconcile.returns import Returns, parked_on
 from tidepool.site.state import CampusState
 
 
@@ -28,6 +29,7 @@ class Trials:
         self._saving = saving
         self._restoring = restoring
         self._keeper = keeper
+        self._returns = Returns(state, keeper)
 
     def step(self, job: Job, trial: Trial, host: Host) -> None:
         state, run = self._state, job.run
@@ -38,6 +40,10 @@ class Trials:
         is_unheard = not host.has_told_of(job.id) if host.in_touch else state.detector.is_in_grace()
         if any(self._is_back(job, each) for each in below) or self._is_unsound(job, trial, instance, below):
             self._drop(job, host)
+        elif ahead := next((each for each in below if self._is_parked_ahead(job, each)), None):
+            self._drop(job, host, f"{ahead.host} is back with later work.")
+        elif self._returns.holds_up(job, host, instance):
+            self._restoring.enter(job, RunPhase.GRACE)
         elif is_unheard:
             self._restoring.enter(job, RunPhase.SPECULATIVE)
             state.clock.again_in(state.tuning.retry_seconds)
@@ -59,6 +65,15 @@ class Trials:
             return instance is not None
         return placement == job.recorded.runner and instance.ending.outcome.cause is not Cause.LOST
 
+    def _is_parked_ahead(self, job: Job, placement: Placement) -> bool:
+        """An instance below the trial left more work on its host's disk than the line has done since."""
+        state, host = self._state, self._state.fleet.hosts[placement.host]
+        parked = parked_on(job, host, placement.epoch) if host.in_touch and not host.is_leaving else None
+        if parked is None or parked.checkpoint in job.recorded.drafts:
+            return False
+        done = job.record.ran_seconds + state.clock.now - (job.run.started_at or state.clock.now)
+        return seen_by(job.recorded, placement.epoch).ran_seconds + parked.ran_seconds > done
+
     def _is_unsound(
         self, job: Job, trial: Trial, instance: InstanceReport | None, below: list[Placement]
     ) -> bool:
@@ -69,8 +84,15 @@ class Trials:
         return trial.origin != job.record.checkpoint and any(host.is_revoked for host in hosts)
 
     def _silent(self, job: Job, below: list[Placement]) -> list[Host]:
-        hosts = self._state.named(each.host for each in below)
-        return [host for host in hosts if not (host.is_known_gone or host.has_told_of(job.id))]
+        """The hosts that may yet turn up with later work."""
+
+        def may_return(host: Host, epoch: int) -> bool:
+            parked = parked_on(job, host, epoch) if host.is_leaving or not host.in_touch else None
+            is_parked = parked is not None and parked.checkpoint not in job.recorded.drafts
+            return is_parked or not (host.is_known_gone or host.has_told_of(job.id))
+
+        hosts = self._state.fleet.hosts
+        return [hosts[each.host] for each in below if may_return(hosts[each.host], each.epoch)]
 
     def _outruns(self, job: Job, lost: Host, host: Host, instance: InstanceReport | None) -> bool:
         since = job.below[0].started_at if job.below else None
@@ -142,19 +164,19 @@ class Trials:
             state, self._keeper, job, host
         ):
             self._restoring.enter(job, RunPhase.RESCUING)
-        elif is_own and job.run.may_try(state.is_alone) and not job.record.pending_save:
+        elif is_own and state.is_alone and job.run.may_try(is_alone=True):
             self._restoring.wait(job, is_dead=False)
         else:
             job.run.failed_trials += has_failed
             self._drop(job, host)
 
-    def _drop(self, job: Job, host: Host) -> None:
+    def _drop(self, job: Job, host: Host, why: str = "") -> None:
         self._restoring.enter(job, RunPhase.SPECULATIVE)
         runner = job.recorded.runner
         if runner and self._is_back(job, runner):
             note = Note(JobState.RUNNING, "", void_trial=True)
         else:
-            reason = f"Its trial start on {host.name} was lost."
+            reason = why or f"Its trial start on {host.name} was lost."
             note = Note(JobState.RESTORING, reason, void_trial=True, code=Reason.TRIAL_LOST)
         if not job.changing:
             self._state.change(job, note)
