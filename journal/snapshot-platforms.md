@@ -47,6 +47,7 @@ Hiding features from a job does not work. `GLIBC_TUNABLES` did not stop numpy fr
 
 So the target must have every user instruction of the last host, and the same XSAVE components at the same offsets, but for gaining PKRU. Both are read
 from CPUID, where an unknown bit counts too. `/proc/cpuinfo` lists only what that kernel knows.
+It must also have [the same vendor](common-cpu-class.md#the-vendors-round-differently), which the drill below did not yet ask.
 
 ## Kernels
 
