@@ -11,6 +11,7 @@ import pickle
 import re
 import sys
 import zlib
+from collections.abc import Container
 from contextlib import suppress
 from functools import partial
 from itertools import chain, repeat
@@ -24,7 +25,6 @@ OWN = "/run/snakemake-job"
 PROGRAM, PLAN, CHANGES = f"{OWN}/in_job.py", f"{OWN}/plan", f"{OWN}/changes"
 LOOKS, COMPLAINT = f"{OWN}/looks.py", f"{OWN}/complaint"
 RULE_SOFTWARE = f"{OWN}/rule_software.py"
-_UNSEEN = (".snakemake", ".tidepool-not-sent")  # the second is the host's `DECOY`
 SNAKEFILE = ""  # among the names of modules
 _PATH_BEGINS, _IN_A_PATH = r"(?<![\w./})*-])", r"""[^\s'"`;|&<>():,]"""
 
@@ -45,19 +45,26 @@ class Change(NamedTuple):
     is_only_mode: bool = False
 
 
-def survey(top: str) -> dict[str, Seen]:
+def survey(top: str, wires: Container[str] = ()) -> dict[str, Seen]:
     """Each path at or below that one, with what tells that it has changed."""
     found, paths = {}, [top]
-    for path in paths:
+    for path in (each for each in paths if each not in wires):
         with suppress(FileNotFoundError, NotADirectoryError, PermissionError):
             if S_ISDIR((status := os.lstat(path)).st_mode):
                 found[path] = Seen()
-                paths += (os.path.join(path, name) for name in os.listdir(path) if name not in _UNSEEN)
+                paths += (os.path.join(path, name) for name in os.listdir(path) if name != ".snakemake")
             else:
                 is_link = S_ISLNK(status.st_mode)
                 stamp = zlib.crc32(os.readlink(os.fsencode(path))) if is_link else status.st_mtime_ns
                 found[path] = Seen(status.st_size, stamp, status.st_mode, status.st_ino)
     return found
+
+
+def _wires() -> set[str]:
+    """The host's mounts for what was not sent. Any look at one fails the job."""
+    mounts = (line.split(b" ") for line in Path("/proc/self/mounts").read_bytes().split(b"\n"))
+    points = (words[1] for words in mounts if words[0] == b"tidepool-wire")  # the host's `WIRE`
+    return {os.fsdecode(each.decode("unicode_escape").encode("latin-1")) for each in points}
 
 
 def identity(job: Any) -> tuple[str, tuple[tuple[str, str], ...]]:
@@ -89,7 +96,7 @@ class _Unpickler(pickle.Unpickler):
 
 class _Submitter:
     def __init__(self, plan: dict[str, Any]) -> None:
-        self._jobs, self._mounts, self._wires = plan["jobs"], plan["mounts"], plan["wires"]
+        self._jobs, self._mounts, self._wires = plan["jobs"], plan["mounts"], _wires()
         self._outside: list[str] = plan["outside"]
         self._settings: list[str] = plan["settings"]
         self._scope: dict[str, Any] = {}
@@ -173,7 +180,7 @@ class _Submitter:
     def _is_wired(self, path: str, hops: int = 40) -> bool:
         """Whether a look at it would trip a wire."""
         for each in (*Path(path).parents[::-1], Path(path)):
-            if each.is_relative_to(self._wires):
+            if os.path.normpath(each).replace("//", "/") in self._wires:
                 return True
             if hops and os.path.islink(each):
                 return self._is_wired(
@@ -280,7 +287,8 @@ def _fill(named: Any, items: list[Any], places: dict[str, tuple[int, int | None]
 
 
 def _survey_all(tops: list[str]) -> dict[str, Seen]:
-    return {path: seen for top in tops for path, seen in survey(top).items()}
+    wires = _wires()
+    return {path: seen for top in tops for path, seen in survey(top, wires).items()}
 
 
 def _changes(before: dict[str, Seen], after: dict[str, Seen], mark: int) -> dict[str, Change]:

@@ -7,6 +7,7 @@ import os
 import shlex
 import stat
 from collections import Counter
+from collections.abc import Iterable
 from contextlib import suppress
 from functools import cache
 from pathlib import Path
@@ -18,13 +19,13 @@ from snakemake_executor_plugin_tidepool.system import added_to_the_system
 from tidepool.client import Code, TidepoolError
 from tidepool.files.sources import require_shared
 from tidepool.model import workdirs
-from tidepool.model.job_paths import DATA, DECOY
+from tidepool.model.job_paths import DATA
 from tidepool.model.software_links import is_plain
 from tidepool.model.spec import NO_CONTAINER, JobSpec
-from tidepool.model.unsent import MOST_ADDED, MOST_DECOYS, MOST_LINKS, MOST_WIRES, WIRES, Outside, Unsent
+from tidepool.model.unsent import MOST_ADDED, MOST_OUTSIDE, MOST_WIRES, Outside, Unsent
 
 MOST_OTHER_NAMES = 100_000  # in folders that nothing was seen to use
-MANY = 100  # folders in one, which then share a tripwire
+MANY = 100  # names in a folder of /, which then has one tripwire for them all
 _NEVER_LISTED = (".snakemake", "__pycache__")
 _SYSTEMS = ("var", "run", "tmp", "boot", "lost+found", "usr", "etc", "proc", "sys", "dev")
 _SYSTEMS_IN_VAR = ("lib", "cache", "log", "tmp", "run", "lock", "spool", "mail", "db", "empty")
@@ -40,7 +41,6 @@ class Layout:
         self._passed: set[Path] = set()
         self._used: set[Path] = set()  # folders that are listed
         self._tops: set[Path] = set()  # and those that are listed with all below them
-        self._opened: set[Path] = set()  # even if hidden
         self._named: set[Path] = set()
         self._software = {Path(link.path) for link in spec.software_links}
         self._sent: set[Path] = set()
@@ -133,11 +133,7 @@ class Layout:
         sent = self._without_links(outermost(self._sent))
         own = sent | (self._made - self._sent - self._passed)
         hidden, software = ({each.resolve() for each in paths} for paths in (hidden, software))
-        listed, partly = self._list(own, hidden, software)
-        while more := set(sorted(partly, key=lambda e: len(e.parts))[MOST_DECOYS // 2 :]) - self._opened:
-            self._tops |= more  # which then need no decoy
-            self._opened |= more
-            listed, partly = self._list(own, hidden, software)
+        listed = self._list(own, hidden, software)
         tops = outermost(set(filter(None, map(self.top_of, listed))))
         mounts, outside = self._around(tops, hidden, software)
         above = {each for folder in listed for each in (folder, *folder.parents)}
@@ -146,11 +142,10 @@ class Layout:
         owned = set(map(str, own))
         for folder in (each for each in listed if is_in(each, mounts)):
             names.update(each.path for each in self._in(folder) if each.path not in owned)
-        wires, unsent, wired = _Wires(outside), [], set[Path]()
+        unsent, wired = [], list[Path]()
         inside = tuple(f"{each}/" for each in mounts)
         installed = (each for path in self._software for each in (path, *path.parents))
         scratch, in_bulk = in_scratch({*mounts, *software, *installed}, self._named)
-        added = wires.to_added([each for each in added_to_the_system() if is_plain(str(each))])
         for name in sorted(names - {"/"} | (whole := set(scratch))):
             with suppress(OSError):  # a temporary output has gone since
                 mode, size, target = (status := os.lstat(name)).st_mode, 0, b""
@@ -163,26 +158,18 @@ class Layout:
                         continue
                     mode = stat.S_IFDIR | 0o300
                 elif stat.S_ISDIR(mode):
-                    mode, target = stat.S_IFLNK, wires.to(path, len(self._in(path.parent)))
-                    wired.add(path.parent)
+                    wired.append(path)
+                    continue
                 elif stat.S_ISLNK(mode):
                     target = os.readlink(os.fsencode(name))
                 else:  # a FIFO or a device is watched too
                     mode = (status := os.stat(name)).st_mode & 0o777 | stat.S_IFREG
                     size = status.st_size if stat.S_ISREG(status.st_mode) else 1
                 unsent.append(Unsent(os.fsencode(name)[1:], mode, size, int(status.st_mtime), target))
-        for name in in_bulk:
-            target = wires.to(path := Path(name), len(in_bulk))
-            unsent.append(Unsent(os.fsencode(name)[1:], stat.S_IFLNK, 0, 0, target))
-            wired.add(path.parent)
-        unsent += (Unsent(bytes(each / DECOY)[1:], stat.S_IFDIR | 0o755, 0, 0) for each in sorted(wired))
-        decoys = sorted(map(bytes, wired | {each.parent for each in outside} - {_ROOT}))
-        return (
-            sent,
-            unsent,
-            Outside(list(wires.folders), wires.links, decoys, added),
-            tuple(sorted(map(str, mounts))),
-        )
+        if len(wired := [*wired, *map(Path, in_bulk)]) > MOST_WIRES:
+            raise _too_many(_fullest(wired))
+        unsent += (Unsent(bytes(each)[1:], stat.S_IFDIR | 0o755, 0, 0, is_wire=True) for each in wired)
+        return sent, unsent, _described(outside), tuple(sorted(map(str, mounts)))
 
     def _in(self, folder: Path) -> list[os.DirEntry[str]]:
         if folder not in self._entries:
@@ -203,12 +190,12 @@ class Layout:
                 whole.add(path)
         return whole
 
-    def _list(self, own: set[Path], hidden: set[Path], software: set[Path]) -> tuple[set[Path], set[Path]]:
-        """The used folders and all below the tops, through links. Then those whose folders are not listed."""
+    def _list(self, own: set[Path], hidden: set[Path], software: set[Path]) -> set[Path]:
+        """The used folders and all below the tops, through links."""
         used = {each for folder in self._used for each in (folder, *folder.parents)}
         listed, others, count = set(self._used), Counter[Path](), 0
         waiting = [(each, each) for each in sorted(self._tops) if self.top_of(each)]
-        seen, holed = set(self._tops), set[Path]()
+        seen = set(self._tops)
         for folder, branch in waiting:  # each with the first folder above it that is not used
             if is_in(folder, own) or ".snakemake" in folder.parts:
                 continue
@@ -221,29 +208,26 @@ class Layout:
                 path = follow(Path(entry), passed := set[Path]())
                 if (is_in(path, software) and path not in used) or not self.can_have(path):
                     continue
-                is_hidden = is_in(path, hidden) and not is_in(folder, self._opened)
-                if path not in used and (is_hidden or _can_only_be_entered(path)):
-                    holed.add(path.parent)  # it gets a wire there, or lies behind one
-                    continue
+                if path not in used and (is_in(path, hidden) or _can_only_be_entered(path)):
+                    continue  # it gets a wire, or lies behind one
                 listed.update(e.parent for e in passed if len(e.parts) > 3 and self.top_of(e.parent))
                 if not os.path.isdir(path):
                     listed.update([path.parent] if os.path.exists(path) else ())
                 elif path not in seen and not folder.is_relative_to(path):
                     seen.add(path)
                     waiting.append((path, path if folder in used else branch))
-        partly = {each for folder in listed - seen for each in (folder, *folder.parents)} - seen
-        return listed, partly | (holed & listed)
+        return listed
 
     def _around(
         self, mounts: set[Path], hidden: set[Path], software: set[Path]
-    ) -> tuple[set[Path], dict[Path, int]]:
-        """The mounts, some now higher, and the names in none, each with how many its folder has."""
+    ) -> tuple[set[Path], set[Path]]:
+        """The mounts, some now higher, and the names in none."""
         in_var = (Path(each) for each in self._in(Path("/var")) if each.name not in _SYSTEMS_IN_VAR)
         loose = (
             *in_var,
             *(Path(disk) for each in self._in(Path("/run/media")) for disk in self._in(Path(each))),
         )
-        names = {each: 0 for each in loose if not any(mount.is_relative_to(each) for mount in mounts)}
+        names = {each for each in loose if not any(mount.is_relative_to(each) for mount in mounts)}
         for top in (Path(each) for each in self._in(_ROOT) if each.name not in _SYSTEMS):
             if top.name[0] == "." or top in mounts or top in software:
                 continue
@@ -256,44 +240,36 @@ class Layout:
             if within and is_large and not self._objection(top):
                 mounts = mounts - within | {top}
             elif is_folder and (within or not is_large or self._objection(top)):
-                names |= dict.fromkeys(map(Path, self._in(top)), len(self._in(top)))
+                names |= set(map(Path, self._in(top)))
             elif not within:
-                names[top] = 0
-        names = {k: n for k, n in names.items() if not (is_in(k, mounts | software) or self._objection(k))}
-        if len(names) > MOST_LINKS:
-            raise _too_many(max(names, key=names.__getitem__).parent)
+                names.add(top)
+        names = {each for each in names if not (is_in(each, mounts | software) or self._objection(each))}
+        if len(names) > MOST_OUTSIDE:
+            raise _too_many(_fullest(names))
         return mounts, names
 
 
-class _Wires:
-    def __init__(self, outside: dict[Path, int]) -> None:
-        self.folders: dict[bytes, int] = {}
-        self.links = {str(path): self._target(path, count) for path, count in sorted(outside.items())}
-
-    def _target(self, path: Path, count: int) -> bytes:
+def _described(outside: set[Path]) -> Outside:
+    added = [each for each in added_to_the_system() if is_plain(str(each))]
+    if len(added) > MOST_ADDED:
+        raise TidepoolError(
+            Code.TOO_LARGE,
+            f"Over {MOST_ADDED} names in the system's folders belong to no package, so a job could miss "
+            f"one and go on without it. The most are in {_fullest(added)}.",
+        )
+    found = Outside({}, {}, {str(each): os.path.isdir(each) for each in added})
+    for path in sorted(outside):
         if path.parent.is_symlink():
-            return bytes(path.parent.resolve() / path.name)
-        return os.readlink(bytes(path)) if path.is_symlink() else self.to(path, count)
+            found.links[str(path)] = bytes(path.parent.resolve() / path.name)
+        elif os.path.islink(path):
+            found.links[str(path)] = os.readlink(bytes(path))
+        else:
+            found.wires[str(path)] = os.path.isdir(path)
+    return found
 
-    def to(self, folder: Path, count: int) -> bytes:
-        """The target of the link that stands for it. `count` is of the names beside it."""
-        return f"{WIRES}/{self._number(folder, count)}".encode()
 
-    def to_added(self, paths: list[Path]) -> list[tuple[str, int]]:
-        counts = Counter(each.parent for each in paths)
-        if len(paths) > MOST_ADDED:
-            raise TidepoolError(
-                Code.TOO_LARGE,
-                f"Over {MOST_ADDED} names in the system's folders belong to no package, so a job could miss "
-                f"one and go on without it. The most are in {counts.most_common(1)[0][0]}.",
-            )
-        return [(str(each), self._number(each, counts[each.parent])) for each in paths]
-
-    def _number(self, folder: Path, count: int) -> int:
-        name = bytes(folder if count <= MANY else folder.parent / "*")
-        if name not in self.folders and len(self.folders) >= MOST_WIRES - 1:
-            name = b"a folder outside the project"
-        return self.folders.setdefault(name, len(self.folders))
+def _fullest(paths: Iterable[Path]) -> Path:
+    return Counter(each.parent for each in paths).most_common(1)[0][0]
 
 
 def _folder_of(path: Path) -> Path:

@@ -1,6 +1,6 @@
 """Which names of home's scratch folders a Snakemake job gets. See journal/unsent-files.md.
 
-A rule may reuse a placeholder's name, and not a tripwire's, but a tripwire is far cheaper.
+A rule may reuse a placeholder's name, and not a tripwire's, but one tripwire stands for a whole folder.
 """
 
 import os
@@ -11,7 +11,7 @@ from pathlib import Path
 
 from tidepool.model.job_paths import SCRATCH
 
-MOST_NAMES = 1_000  # of files directly in them, and as many again in their folders
+MOST_NAMES = 1_000  # in their folders
 MOST_IN_NAMED = 20_000
 _HOSTS = "tidepool-job-"  # a host on this machine takes a search of its folders for a cleaner's
 
@@ -21,7 +21,7 @@ def in_scratch(taken: set[Path], named: set[Path]) -> tuple[list[str], list[str]
     skipped, wanted = set(map(str, taken)), {str(each) for path in named for each in (path, *path.parents)}
     shown: list[str] = []
     wired: list[str] = []
-    files, walks = [], deque[tuple[list[str], Iterator[str]]]()
+    walks = deque[tuple[list[str], Iterator[str]]]()
     for entry in (each for top in SCRATCH for each in _entries(top) if each.path not in skipped):
         with suppress(OSError):  # it has gone since
             if entry.is_symlink():
@@ -29,12 +29,11 @@ def in_scratch(taken: set[Path], named: set[Path]) -> tuple[list[str], list[str]
             elif not os.access(entry, os.X_OK if entry.is_dir() else os.R_OK):
                 continue  # no tool can use it at home either
             elif not entry.is_dir():
-                files.append((entry.path in wanted, entry.stat().st_mtime, entry.path))
+                shown.append(entry.path)
             elif entry.name.startswith(_HOSTS):
                 wired.append(entry.path)
             else:
                 walks.append(([entry.path], _below(entry.path)))
-    newest = [path for *_, path in sorted(files, reverse=True)]
     room = MOST_NAMES
     while walks:  # in turn, so that the smallest end first
         found, rest = walk = walks.popleft()
@@ -47,7 +46,7 @@ def in_scratch(taken: set[Path], named: set[Path]) -> tuple[list[str], list[str]
         else:
             has_room = len(found) < MOST_IN_NAMED if found[0] in wanted else (room := room - 1) > 0
             walks.append(walk) if has_room else wired.append(found[0])
-    return shown + newest[:MOST_NAMES], wired + newest[MOST_NAMES:]
+    return shown, wired
 
 
 def _entries(folder: str) -> list[os.DirEntry[str]]:

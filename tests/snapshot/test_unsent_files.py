@@ -12,16 +12,15 @@ from tidepool.drivers.snapshot import placeholders
 from tidepool.drivers.snapshot.runtime import SnapshotRuntime
 from tidepool.host.inspection.files import FileQuery, JobFiles
 from tidepool.model.job import Cause, Outcome
-from tidepool.model.job_paths import DECOY
 from tidepool.model.spec import Bundle
-from tidepool.model.unsent import LIST, OUTSIDE, WIRES, Outside, Unsent
+from tidepool.model.unsent import LIST, OUTSIDE, Outside, Unsent
 
 FILES = [Unsent(b"d", stat.S_IFDIR | 0o755, 0, 0)] + [
     Unsent(name, stat.S_IFREG | 0o644, size, 1000)
     for name, size in [(b"d/empty", 0), (b"d/own.ini", 9), (b"d/large", 10**11), (b"d/other", 5000)]
 ]
-DECOY_AT = f"home/ada/{DECOY}".encode()
-ADDED = ("/etc/tool.conf", "/usr/db", "/usr/local/share/db", "/var/lib/db", "/etc/passwd", "/usr/bin")
+ADDED = dict.fromkeys(("/usr/db", "/usr/local/share/db", "/var/lib/db", "/usr/bin"), True)
+ADDED |= dict.fromkeys(("/etc/tool.conf", "/etc/passwd"), False)
 MOVE = "touch waiting; while [ -e waiting ]; do sleep 0.01; done"
 MAP = "import mmap, os; f = os.open('d/own.ini', os.O_RDWR); %s; mmap.mmap(f, 0)[0]"
 
@@ -110,18 +109,12 @@ async def test_a_bad_list_fails_the_job_and_not_the_host(start, path):
 def wired(start):
     """It has /home/ada and /scratch/x. /home/ada/old and /mnt/refs were not sent."""
 
-    def run(script, links=None, **options):
-        names = [Unsent(name, stat.S_IFDIR | 0o755, 0, 0) for name in (b"home", b"home/ada", DECOY_AT)]
-        names.append(Unsent(b"home/ada/old", stat.S_IFLNK, 0, 0, f"{WIRES}/0".encode()))
+    def run(script, links=None, wires=("/mnt/refs",), **options):
+        names = [Unsent(name, stat.S_IFDIR | 0o755, 0, 0) for name in (b"home", b"home/ada", b"home/ada/d")]
+        folders = (b"home/ada/old", b"home/ada/d/a b", b"tmp/large")
+        names += (Unsent(name, stat.S_IFDIR | 0o755, 0, 0, is_wire=True) for name in folders)
         names.append(Unsent(b"tmp/mask", stat.S_IFREG | 0o644, 9, 0))
-        names.append(Unsent(f"tmp/{DECOY}".encode(), stat.S_IFDIR | 0o755, 0, 0))
-        links = links or {"/mnt/refs": f"{WIRES}/1".encode()}
-        outside = Outside(
-            [b"/home/ada/old", b"/mnt/refs", b"added"],
-            links,
-            [b"/home/ada", b"/mnt", b"/tmp"],
-            [(at, 2) for at in ADDED],
-        )
+        outside = Outside(dict.fromkeys(wires, True), links or {}, ADDED)
         inputs = {LIST: msgspec.msgpack.encode(names), OUTSIDE: msgspec.msgpack.encode(outside)}
         shell = "sh" if options else "bash"
         options |= {"inputs": inputs, "unsent": True, "mounts": ("/home/ada", "/scratch/x")}
@@ -143,18 +136,30 @@ async def moves(job):
     [
         ("test -e old/a/b", "looked in '/home/ada/old', which was not sent"),
         ("cat /mnt/refs/a", "looked in '/mnt/refs', which was not sent"),
-        ("find /home", "searched '/home/ada'"),
-        ("grep -r x /mnt", "searched '/mnt'"),
+        ("find /home", "looked in '/home/ada/"),
+        ("test -L old", "looked in '/home/ada/old'"),
+        ("cd old", "looked in '/home/ada/old'"),
+        ("du e/a?b", "looked in '/home/ada/e/a b'"),
+        ("grep -r x /mnt", "looked in '/mnt/refs'"),
         ("cat /tmp/mask", "used '/tmp/mask'"),
-        ("find /tmp", "searched '/tmp'"),
-        ("cat /etc/tool.conf", "looked in 'added'"),
-        ("cat /usr/local/share/db/a", "looked in 'added'"),
-        ("find /usr/local", "searched '/usr/local/share'"),
+        ("find /tmp", "looked in '/tmp/large'"),
+        ("cat /etc/tool.conf", "looked in '/etc/tool.conf'"),
+        ("cat /usr/local/share/db/a", "looked in '/usr/local/share/db'"),
+        ("find /usr/local", "looked in '/usr/local/share/db'"),
     ],
 )
 async def test_a_look_in_a_folder_that_was_not_sent_fails_a_restored_job(wired, look, why):
-    await moves(job := await wired(f"{MOVE}; {look}; true"))
+    await moves(job := await wired(f"mv d e; {MOVE}; {look}; true"))
     assert why in (await job.finish()).outcome.detail
+
+
+async def test_a_job_that_goes_on_after_snapshots_is_watched_as_before(wired):
+    for look, code in (("true", 0), ("test -e old/x", 1)):
+        job = await wired(f"{MOVE}; {look}; true")
+        await job.until((waiting := job.work / "home/ada/waiting").exists)
+        assert await job.save() and await job.save()
+        waiting.unlink()
+        assert (await job.finish()).outcome.exit_code == code
 
 
 async def test_and_no_snapshot_follows_one(wired):
@@ -167,11 +172,15 @@ async def test_and_no_snapshot_follows_one(wired):
 async def test_all_its_folders_are_saved_and_a_look_for_what_home_lacks_is_no_use(wired):
     hold = "cd /scratch/x; echo kept >a; echo gone >b; exec 3<b; rm b; i=$(stat -c %i a); cd - >/dev/null"
     # A snapshot searches the job's folders for what these hold.
-    hold += "; touch /tmp/w c; tail -f /tmp/w & ln c d; exec 4<c; rm c; mkfifo /tmp/f; cat /tmp/f & sleep 0.2"
+    hold += "; touch /tmp/w c; tail -f /tmp/w & ln c l; exec 4<c; rm c; mkfifo /tmp/f; cat /tmp/f & sleep 0.2"
     after = "kill %1; : >/tmp/f; cat /scratch/x/a - <&3; [ $i = $(stat -c %i /scratch/x/a) ]"
-    await moves(job := await wired(f"ls -l . /mnt >list; test -e /mnt/none/x; {hold}; {MOVE}; {after}"))
+    after += "; ls -Ap /mnt d; ls -A . /tmp /etc /usr/local/share >list; df >list"
+    await moves(job := await wired(f"ls -A . /mnt >list; test -e /mnt/none/x; {hold}; {MOVE}; {after}"))
     result = await job.finish()
-    assert (result.outcome, result.stdout) == (Outcome(Cause.EXITED, 0), "kept\ngone\n")
+    assert (result.outcome, result.stdout) == (
+        Outcome(Cause.EXITED, 0),
+        "kept\ngone\n/mnt:\nrefs/\n\nd:\na b/\n",
+    )
 
 
 async def test_no_link_is_made_through_another_or_among_the_systems_files(wired):
@@ -185,8 +194,8 @@ async def test_no_link_is_made_through_another_or_among_the_systems_files(wired)
 
 
 async def test_the_system_keeps_its_own_files_and_a_job_cannot_add_to_them(wired):
-    swap = f"chmod 755 {WIRES}; ln -sf /etc/passwd {WIRES}/2; cat /etc/tool.conf; ln -sf /etc {WIRES}/2"
-    job = await wired(f"id -un; {swap}; ls /etc/tool.conf/; touch /usr/local/share/x && echo made")
+    adds = "echo x >/etc/tool.conf || touch /usr/db/x || touch /usr/local/share/x || umount /usr/db"
+    job = await wired(f"id -un; {adds} && echo made")
     assert (await job.finish()).stdout == "job\n"
 
 
@@ -195,10 +204,10 @@ async def test_an_image_keeps_its_own_names_among_the_tripwires(wired, tmp_path)
     root.with_name("variables").touch()
     (root / "opt/tool").mkdir(parents=True)
     (root / "root").mkdir(0o700)
-    links = dict.fromkeys(("/opt/tool", "/root/x", "/mnt/refs"), f"{WIRES}/1".encode())
+    wires = ("/opt/tool", "/root/x", "/mnt/refs")
     image = {"launch": {"container": root.parent}, "container": Bundle("0" * 64, 0)}
     for look, code in (("ls /opt/tool", 0), ("ls /mnt/refs; true", 1), ("ls /usr/db/; true", 1)):
-        assert (await (await wired(look, links, **image)).finish()).outcome.exit_code == code
+        assert (await (await wired(look, wires=wires, **image)).finish()).outcome.exit_code == code
 
 
 async def test_its_owner_can_see_into_each_of_its_folders(start):

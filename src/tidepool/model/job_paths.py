@@ -8,7 +8,7 @@ ACTIVATE = (
 DATA = "/data"
 TMP, VAR_TMP, SHARED_MEMORY = SCRATCH = "/tmp", "/var/tmp", "/dev/shm"
 SCRATCH_FOLDERS = {"tmp": TMP, "var-tmp": VAR_TMP, "shm": SHARED_MEMORY}  # by their names on the host
-DECOY = ".tidepool-not-sent"  # a folder that tells on whoever lists it, so the host's own searches must not
+WIRE = "tidepool-wire"  # the source of each mount that stands for something which was not sent
 SNAPSHOT_IMAGE = "image"  # the folder of a snapshot's state that the host writes, and the job never sees
 SOFTWARE = ("/usr", "/bin", "/sbin", "/lib", "/lib32", "/lib64", "/etc/alternatives", "/etc/ld.so.cache")
 # Programs written for 0.5 offer safe points by these, and are answered at once.

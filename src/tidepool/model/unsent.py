@@ -1,13 +1,12 @@
 """Files that a job's submitter did not send. The job sees a placeholder for each, and may not use it."""
 
-from collections.abc import Sequence
 from typing import NamedTuple
 
 LIST = ".tidepool-unsent"  # among the inputs: `Unsent`s, in MessagePack
 MOST_UNSENT = 500_000
 OUTSIDE = ".tidepool-outside"  # likewise an `Outside`, if the job has `folders`
-WIRES = "/run/tidepool-wires"  # has a link for each tripwire, named by its number
-MOST_WIRES = MOST_LINKS = MOST_DECOYS = 400  # bubblewrap makes each, and takes 9,000 words in all
+MOST_WIRES = 50_000  # Linux allows twice as many mounts
+MOST_OUTSIDE = 800  # bubblewrap makes each, and takes 9,000 words in all
 MOST_ADDED = 800
 SYSTEM_FOLDERS = (  # where people add files
     *("/etc", "/etc/opt", "/etc/default", "/etc/xdg", "/usr", "/usr/share", "/usr/local", "/usr/local/etc"),
@@ -15,6 +14,7 @@ SYSTEM_FOLDERS = (  # where people add files
     *("/var/lib", "/var/cache", "/var/db", "/var/log", "/var/spool"),
 )
 MARK = 560_656_065  # the nanoseconds of a placeholder's time, by which any host knows it
+WIRE_MARK = MARK + 1  # likewise, of the empty folder under a tripwire
 
 
 class Unsent(NamedTuple):
@@ -23,12 +23,12 @@ class Unsent(NamedTuple):
     size: int
     modified: int  # in seconds
     target: bytes = b""
+    is_wire: bool = False  # for a folder whose names were not sent. No job may look at it.
 
 
 class Outside(NamedTuple):
-    """A folder whose names were not sent is a link to a tripwire, which no job may follow."""
+    """Names in none of the job's `folders`. Each tripwire has whether it is a folder."""
 
-    wires: list[bytes]  # the folder that each stands for
-    links: dict[str, bytes]  # the targets of those that are in none of the job's `folders`
-    decoys: list[bytes]  # the folders that get a `DECOY`, for programs that follow no link
-    added: Sequence[tuple[str, int]] = ()  # names in `SYSTEM_FOLDERS`, each with its wire
+    wires: dict[str, bool]
+    links: dict[str, bytes]
+    added: dict[str, bool]  # tripwires in `SYSTEM_FOLDERS`

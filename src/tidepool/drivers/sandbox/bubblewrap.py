@@ -75,9 +75,8 @@ class Plan:
     init: str  # the module of process 1
     order: tuple[object, ...]  # the arguments of its `main`
     read_only: dict[str, Path] = field(default_factory=dict)
-    last_options: list[str] = field(default_factory=list)  # once all else is in place
-    links: list[SoftwareLink] = field(default_factory=list)  # among the system's files
-    beside_links: list[str] = field(default_factory=list)  # empty folders
+    links: list[SoftwareLink] = field(default_factory=list)  # among read-only files
+    empty: dict[str, bool] = field(default_factory=dict)  # likewise, each with whether it is a folder
 
 
 def due_path(launch: Launch) -> Path:
@@ -187,7 +186,11 @@ class Command(ExitStack):
             options += ["--bind" if at in plan.writable else "--ro-bind", str(source), at]
         options += _work_mounts(launch.spec, directory, plan.writable)
         options += [word for device in map(str, launch.devices) for word in ("--dev-bind", device, device)]
-        options += _software_links(launch, shown, plan)
+        empty = {
+            at: ["--dir"] if is_folder else ["--file", self._pass(b"")]
+            for at, is_folder in plan.empty.items()
+        }
+        options += _software_links(launch, shown, plan.links, empty)
         for path, content in _small_files(launch, name).items():
             how = "--ro-bind-data" if path.startswith("/proc/") else "--file"
             options += ["--perms", "644", how, self._pass(content), path]
@@ -198,7 +201,6 @@ class Command(ExitStack):
         ):  # each seeks a user's packages under its name
             options += ["--symlink", ours, f"{OWN_FILES}/lib/{other}"]
         options += ["--symlink", machine.LOOPBACK, "/sys/class/net/lo"]
-        options += plan.last_options
         options += [
             "--remount-ro",
             "/dev",
@@ -337,13 +339,15 @@ def _host_mounts() -> list[str]:
     return words
 
 
-def _software_links(launch: Launch, shown: dict[str, Path], plan: Plan) -> list[str]:
+def _software_links(
+    launch: Launch, shown: dict[str, Path], more: list[SoftwareLink], empty: dict[str, list[str]]
+) -> list[str]:
     """Those in the folders that the job may write are there already."""
     writable = (*launch.spec.mounts, *SCRATCH)
     links = [link for link in launch.spec.software_links if not any(map(link.is_below, writable))]
     read_only = {at: (real, shown[at]) for at, real in _shown(launch).items()}
     hosts = {} if launch.container else {at: (Path(at), Path(at)) for at in SOFTWARE}
-    return link_options(links + plan.links, read_only | hosts, plan.beside_links)
+    return link_options(links + more, read_only | hosts, empty)
 
 
 def _oom_score(launch: Launch) -> int:

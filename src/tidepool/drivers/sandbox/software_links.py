@@ -37,25 +37,27 @@ def laid_entries(links: Iterable[SoftwareLink], seen_at: str) -> Iterator[Entry]
 
 
 def link_options(
-    links: Sequence[SoftwareLink], read_only: Mapping[str, tuple[Path, Path]], beside: Iterable[str] = ()
+    links: Sequence[SoftwareLink],
+    read_only: Mapping[str, tuple[Path, Path]],
+    others: Mapping[str, list[str]] | None = None,
 ) -> list[str]:
     """For bubblewrap, after its mounts. `read_only` has each source by the agent's path and by its own.
 
-    `beside` are empty folders to make next to links.
+    `others` are more names to make, each with the words that come before it.
     """
+    made = {link.path: ["--symlink", link.target] for link in links} | dict(others or {})
     words = []
     for at, (real, source) in read_only.items():
-        words += _with_room([link for link in links if link.is_below(at)], at, real, source)
-    words += [word for link in links for word in ("--symlink", link.target, link.path)]
-    return words + [word for at in beside for word in ("--dir", at)] + _sealed(words)
+        words += _with_room(made, at, real, source)
+    return words + [word for path, how in made.items() for word in (*how, path)] + _sealed(words)
 
 
-def _with_room(links: list[SoftwareLink], at: str, real: Path, source: Path) -> list[str]:
+def _with_room(new: Iterable[str], at: str, real: Path, source: Path) -> list[str]:
     """Nothing can be added to a read-only folder, so one that needs a new name is put together anew."""
-    if not links:
+    if not (paths := [path for path in new if path.startswith(f"{at}/")]):
         return []
-    needed = {link.path[len(at) + 1 :].partition("/")[0] for link in links}
-    taken = {os.path.basename(link.path) for link in links if os.path.dirname(link.path) == at}
+    needed = {path[len(at) + 1 :].partition("/")[0] for path in paths}
+    taken = {os.path.basename(path) for path in paths if os.path.dirname(path) == at}
     passable = {name for name in needed - taken if _can_pass(real / name, at)}
     words = []
     if needed != passable:
@@ -66,10 +68,7 @@ def _with_room(links: list[SoftwareLink], at: str, real: Path, source: Path) -> 
             else:
                 words += ["--ro-bind", str(source / name), f"{at}/{name}"]
     for name in sorted(passable):
-        inner = f"{at}/{name}"
-        words += _with_room(
-            [link for link in links if link.is_below(inner)], inner, real / name, source / name
-        )
+        words += _with_room(paths, f"{at}/{name}", real / name, source / name)
     return words
 
 

@@ -11,8 +11,8 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from typing import NamedTuple
 
-from tidepool.drivers.sandbox.init import work
-from tidepool.model.job_paths import DECOY, SCRATCH, WORK
+from tidepool.drivers.sandbox.init import wires, work
+from tidepool.model.job_paths import SCRATCH, WORK
 
 _EMPTY_PATH, _INODE_AND_BIRTH = 0x1000, 0x900
 _OPENAT2, _RESOLVE_IN_ROOT = 437, 0x10
@@ -61,11 +61,11 @@ def path_of(thread: int, fifo: Fifo | None) -> bytes:
 def all_paths(thread: int) -> Iterator[bytes]:
     """Of the FIFOs in the folders that the thread's job can write."""
     root = b"/proc/%d/root" % thread
-    pending = _tops(root)
+    pending, wired = _tops(root), wires.mounted(f"/proc/{thread}")
     while pending:
         with os.scandir(root + pending.pop()) as entries:
-            for entry in entries:
-                if entry.is_dir(follow_symlinks=False) and entry.name != DECOY.encode():
+            for entry in (each for each in entries if each.path[len(root) :] not in wired):
+                if entry.is_dir(follow_symlinks=False):
                     pending.append(entry.path[len(root) :])
                 elif not entry.is_file(follow_symlinks=False) and stat.S_ISFIFO(os.lstat(entry).st_mode):
                     yield entry.path[len(root) :]

@@ -16,7 +16,7 @@ from tidepool.drivers.sandbox.folders import open_under
 from tidepool.files import tree
 from tidepool.files.cursor import Cursor, Place
 from tidepool.model.job_paths import SCRATCH_FOLDERS
-from tidepool.model.unsent import LIST, MARK, MOST_UNSENT, Unsent
+from tidepool.model.unsent import LIST, MARK, MOST_UNSENT, WIRE_MARK, Unsent
 
 MOST_OWN_WATCHES = 5_000  # all jobs share some 60,000 for 8 GB, so further files are watched by their folders
 _MOST_LIST_BYTES = 128 << 20
@@ -77,6 +77,8 @@ def _make(folder: int, name: bytes, unsent: Unsent) -> None:
     if stat.S_ISDIR(unsent.mode):
         os.mkdir(name, dir_fd=folder)
         os.chmod(name, unsent.mode & 0o777 | 0o300, dir_fd=folder)
+        if unsent.is_wire:
+            _mark(folder, name, unsent.modified, WIRE_MARK)
         return
     if stat.S_ISLNK(unsent.mode):
         os.symlink(unsent.target, name, dir_fd=folder)
@@ -86,11 +88,15 @@ def _make(folder: int, name: bytes, unsent: Unsent) -> None:
     try:
         os.ftruncate(file, unsent.size)
         os.fchmod(file, unsent.mode & 0o777 | 0o600)
-        os.utime(file, ns=(unsent.modified * 10**9 + MARK,) * 2)
-        if os.fstat(file).st_mtime_ns % 10**9 != MARK:
-            raise OSError(errno.ENOTSUP, "its disk keeps no nanoseconds in files' times")
     finally:
         os.close(file)
+    _mark(folder, name, unsent.modified, MARK)
+
+
+def _mark(folder: int, name: bytes, modified: int, mark: int) -> None:
+    os.utime(name, ns=(modified * 10**9 + mark,) * 2, dir_fd=folder)
+    if os.stat(name, dir_fd=folder).st_mtime_ns % 10**9 != mark:
+        raise OSError(errno.ENOTSUP, "its disk keeps no nanoseconds in files' times")
 
 
 @dataclass(slots=True)
@@ -109,12 +115,16 @@ class Watch:
         self._watched: dict[tuple[int, bytes], _Placeholder] = {}  # with a name if the watch is its folder's
         self._opened: dict[tuple[int, bytes], _Placeholder] = {}  # and not yet known to have been emptied
         self._changed: set[tuple[int, bytes]] = set()  # in their attributes
+        self.under_wires: list[str] = []  # by their paths in the state
         self.descriptor = _checked(_libc.inotify_init1(os.O_CLOEXEC | os.O_NONBLOCK))
         try:
             with Cursor(force=True) as cursor, Cursor(force=True) as walker:
-                marked = [each for each in tree.walk(walker, state) if is_placeholder(each.status)]
+                marked = [each for each in tree.walk(walker, state) if _is_marked(each.status)]
                 for place, status in marked:
-                    self._add(*cursor.beside(place), place.path, status)
+                    if is_placeholder(status):
+                        self._add(*cursor.beside(place), place.path, status)
+                    else:
+                        self.under_wires.append(os.fsdecode(place.path))
             self.forget()
         except BaseException:
             self.close()
@@ -203,6 +213,11 @@ class Watch:
 def is_placeholder(status: os.stat_result) -> bool:
     """An empty one is all that the submitter has, and so may be used."""
     return stat.S_ISREG(status.st_mode) and status.st_size > 0 and status.st_mtime_ns % 10**9 == MARK
+
+
+def _is_marked(status: os.stat_result) -> bool:
+    is_under_a_wire = stat.S_ISDIR(status.st_mode) and status.st_mtime_ns % 10**9 == WIRE_MARK
+    return is_under_a_wire or is_placeholder(status)
 
 
 def _checked(result: int) -> int:

@@ -1,7 +1,7 @@
 """The agent's side of the talk with a snapshot sandbox's process 1."""
 
 import asyncio
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from contextlib import suppress
 
 from tidepool import linux, process_tree
@@ -31,7 +31,7 @@ class SnapshotRun(Run):
         cgroup: JobCgroup | None,
         started: asyncio.Event,
         tails: Logs,
-        before_start: Callable[[int], None],
+        before_start: Callable[[int], Awaitable[None]],
     ) -> None:
         """It sets `started` once the job runs, whether afresh or restored."""
         super().__init__(command, launch, cgroup)
@@ -119,7 +119,7 @@ class SnapshotRun(Run):
         return super()._gives_way_now(pid) and not (self._is_dumping and pid == self._process.pid)
 
     async def _before_start(self, init: int) -> None:
-        self._on_ready(init)
+        await self._on_ready(init)
 
     def _take_in(self, kind: str, text: str) -> bool:
         if kind in _ANSWERS:

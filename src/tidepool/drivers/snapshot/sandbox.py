@@ -278,7 +278,7 @@ class SnapshotSandbox(Life[SnapshotRun]):
             layout.read_only[LOCALES] = locales
         return layout
 
-    def _before_start(self, init: int) -> None:
+    async def _before_start(self, init: int) -> None:
         """While process 1 waits."""
 
     def _look_over(self, run: SnapshotRun, limits: Watch) -> Outcome | None:

@@ -1,38 +1,27 @@
-"""Tells whether a job has looked in a folder whose names it was not sent. See journal/unsent-files.md.
+"""Tells whether a job has looked at a folder whose names it was not sent. See `sandbox/init/wires.py`."""
 
-The folder is a link to a wire, which is a link to nothing. The kernel stamps a link's access time when it is
-followed, and a decoy's when it is listed. Each is on a tmpfs that only the sandbox has mounted.
-"""
-
+import marshal
 import os
 import stat
+import subprocess
+import threading
 from contextlib import suppress
 from pathlib import Path
 
 import msgspec
 
 from tidepool.drivers.interface import Launch
-from tidepool.drivers.sandbox import bubblewrap
-from tidepool.drivers.sandbox.folders import open_under, reached
+from tidepool.drivers.sandbox import bubblewrap, own_files
+from tidepool.drivers.sandbox.folders import open_under
+from tidepool.drivers.sandbox.init import wires
 from tidepool.files.containers import ROOT
 from tidepool.model import workdirs
-from tidepool.model.job_paths import DECOY, SCRATCH, SCRATCH_FOLDERS
+from tidepool.model.job_paths import SCRATCH, SCRATCH_FOLDERS
 from tidepool.model.software_links import SoftwareLink, is_plain
-from tidepool.model.unsent import (
-    MOST_ADDED,
-    MOST_DECOYS,
-    MOST_LINKS,
-    MOST_WIRES,
-    OUTSIDE,
-    SYSTEM_FOLDERS,
-    WIRES,
-    Outside,
-)
+from tidepool.model.unsent import MOST_ADDED, MOST_OUTSIDE, MOST_WIRES, OUTSIDE, SYSTEM_FOLDERS, Outside
 
 _MOST_BYTES = 8 << 20
-_PROOF = "proof"  # a wire that the host trips itself
-# No file has so long a name. So a job that replaces a wire cannot put code where process 1 would load it.
-_DEAD_END = "-" * 256
+_MOST_SECONDS = 240
 
 
 class Tripped(Exception):
@@ -40,103 +29,90 @@ class Tripped(Exception):
 
 
 class Tripwires:
-    def __init__(self, launch: Launch) -> None:
+    def __init__(self, launch: Launch, in_state: list[str]) -> None:
         """Make it while nothing runs in the job's directory. Raises ValueError."""
-        given = Outside([], {}, [])
+        given = Outside({}, {}, {})
         with suppress(FileNotFoundError), open_under(launch.directory / "work", OUTSIDE) as file:
             given = msgspec.msgpack.decode(file.read(_MOST_BYTES), type=Outside)
-        targets, decoys = given.links.values(), [f"{os.fsdecode(each)}/{DECOY}" for each in given.decoys]
-        if len(given.wires) > MOST_WIRES or len(targets) > MOST_LINKS or len(decoys) > MOST_DECOYS:
+        if len(in_state) > MOST_WIRES or len(given.wires) + len(given.links) > MOST_OUTSIDE:
             raise ValueError("it has too many tripwires or links")
-        if workdirs.overlap((*given.links, *decoys)):  # bubblewrap would follow one link to make the other
-            raise ValueError("one of its links or decoys lies behind another")
-        if not all(0 < len(to) < 4096 and 0 not in to for to in targets):
+        inside = [at for path in in_state if (at := _as_seen(launch, path))]
+        # Bubblewrap would follow one link to make the other.
+        if workdirs.overlap((*given.links, *given.wires)) or workdirs.overlap(inside):
+            raise ValueError("one of its links or tripwires lies behind another")
+        if not all(0 < len(to) < 4096 and 0 not in to for to in given.links.values()):
             raise ValueError("one of its links has no proper target")
-        self._links = {at: os.fsdecode(to) for at, to in given.links.items() if _is_free(launch, at)}
-        self._decoys = [at for at in decoys if _is_laid_out(launch, at) or _is_free(launch, at)]
-        if len(given.added) > MOST_ADDED or not all(_is_in_the_system(at) for at, _ in given.added):
+        if any(len(os.fsencode(at)) >= 4096 for at in inside):
+            raise ValueError("one of its tripwires has too long a path")
+        if len(given.added) > MOST_ADDED or not all(map(_is_in_the_system, given.added)):
             raise ValueError("it has too many tripwires in the system's folders, or one outside them")
-        own = [*bubblewrap.system_paths(launch), *launch.spec.mounts, *self._links, *self._decoys]
-        own += (link.path for link in launch.spec.software_links)
-        self._added = [
-            SoftwareLink(at, f"{WIRES}/{number}/{_DEAD_END}")
-            for at, number in dict(given.added).items()
-            if _is_lacking(launch, at, own)
+        self._links = [
+            SoftwareLink(at, os.fsdecode(to)) for at, to in given.links.items() if _is_free(launch, at)
         ]
-        self._beside = sorted({f"{os.path.dirname(link.path)}/{DECOY}" for link in self._added})
-        self._decoys += self._beside
-        self._folders = {str(number): os.fsdecode(path) for number, path in enumerate(given.wires)}
-        self._held: dict[str, int] = {}
-        self._are_held = False
+        self._empty = {at: is_folder for at, is_folder in given.wires.items() if _is_free(launch, at)}
+        own = [*bubblewrap.system_paths(launch), *launch.spec.mounts, *self._empty]
+        own += (link.path for link in (*launch.spec.software_links, *self._links))
+        self._empty |= {
+            at: is_folder for at, is_folder in given.added.items() if _is_lacking(launch, at, own)
+        }
+        self._paths = [os.fsencode(at) for at in (*inside, *self._empty)]
+        self._namespace: int | None = None
+        self._lock = threading.RLock()
 
     def add_to(self, plan: bubblewrap.Plan) -> None:
-        plan.links.extend(self._added)
-        plan.beside_links.extend(self._beside)
-        plan.last_options.extend(self._options())
+        plan.links.extend(self._links)
+        plan.empty.update(self._empty | {wires.SOURCE: True})
 
-    def _options(self) -> list[str]:
-        """For bubblewrap. The mounts are writable, or no access time would be kept."""
-        mounts = (WIRES, *self._decoys)
-        links = {f"{WIRES}/{name}": "-" for name in (_PROOF, *self._folders)} | self._links
-        return [
-            *(word for at in mounts for word in ("--size", "4096", "--tmpfs", at)),
-            *(word for at, to in links.items() for word in ("--symlink", to, at)),
-            *(word for at in mounts for word in ("--chmod", "555", at)),
-        ]
+    def arm(self, init: int) -> None:
+        """Call it before the job starts. They outlast the sandbox. It blocks, and raises OSError."""
+        with self._lock:
+            self.close()
+            if self._paths:
+                self._namespace = os.open(f"/proc/{init}/ns/mnt", os.O_RDONLY)
+                self._run(self._namespace, self._paths, goes_on=True)
 
-    def hold(self, init: int) -> None:
-        """Call it before the job starts. The hold outlasts the sandbox."""
-        self.close()
-        for at in (*self._decoys, WIRES):
-            self._held[at] = os.open(f"/proc/{init}/root{at}", os.O_PATH | os.O_DIRECTORY)
-        os.readlink(_PROOF, dir_fd=self._held[WIRES])  # which stamps it as following it does
-        self._are_held = True
-
-    def check(self) -> None:
-        """Raises `Tripped`, or OSError if it cannot tell."""
-        if not self._are_held:
-            return
-        wires = self._held[WIRES]
-        if set(os.listdir(f"/proc/self/fd/{wires}")) != {_PROOF, *self._folders}:
-            raise Tripped(f"it changed {WIRES}")
-        if not _is_stamped(os.lstat(_PROOF, dir_fd=wires)):
-            raise OSError("no access times are kept")
-        for name, folder in self._folders.items():
-            if _is_stamped(os.lstat(name, dir_fd=wires)):
-                raise Tripped(f"it looked in {_shown(folder)}, which was not sent")
-        for at in self._decoys:
-            if _is_stamped(os.fstat(self._held[at])):
-                raise Tripped(f"it searched {_shown(os.path.dirname(at))}, of which only a part was sent")
+    def check(self, goes_on: bool) -> None:
+        """While the job is still. It blocks, and raises `Tripped`, or OSError if it cannot tell."""
+        with self._lock:
+            if self._namespace is not None and (path := self._run(self._namespace, [], goes_on)):
+                raise Tripped(f"it looked in {path.decode(errors='replace')[:1000]!r}, which was not sent")
 
     def close(self) -> None:
-        self._are_held = False
-        while self._held:
-            os.close(self._held.popitem()[1])
+        with self._lock:
+            if self._namespace is not None:
+                os.close(self._namespace)
+                self._namespace = None
+
+    def _run(self, namespace: int, new: list[bytes], goes_on: bool) -> bytes:
+        """Only a process with one thread can enter a user namespace."""
+        order = (namespace, new, len(self._paths), goes_on)
+        try:
+            done = subprocess.run(
+                [bubblewrap.PYTHON, "-I", "-S", "-c", own_files.RUN_INIT, "0"],
+                input=own_files.init_with(wires.__name__, order, bubblewrap.PYTHON),
+                capture_output=True,
+                pass_fds=[namespace],
+                timeout=_MOST_SECONDS,
+                check=False,
+            )
+        except subprocess.TimeoutExpired:
+            raise OSError("its mounts took too long") from None
+        if done.returncode:
+            raise OSError(done.stderr.decode(errors="replace").strip().rpartition("\n")[2])
+        return bytes(marshal.loads(done.stdout))
 
 
-def _is_stamped(status: os.stat_result) -> bool:
-    return status.st_atime_ns != status.st_mtime_ns
-
-
-def _shown(path: str) -> str:
-    return repr(path.encode(errors="replace").decode()[:1000])
-
-
-def _is_laid_out(launch: Launch, at: str) -> bool:
-    """As a folder in one of the job's own, with no link on the way."""
-    if at.startswith(tuple(f"{each}/" for each in launch.spec.folders)):
-        with suppress(OSError), reached(launch.directory / "work", at[1:]) as found:
-            return found.is_dir()
-    for name, top in SCRATCH_FOLDERS.items():
-        if at == f"{top}/{DECOY}":
-            with suppress(OSError), reached(launch.directory / name, DECOY) as found:
-                return found.is_dir()
-    return False
+def _as_seen(launch: Launch, path: str) -> str:
+    """Empty if the job cannot reach that part of its state."""
+    top, _, rest = path.partition("/")
+    at = os.path.join(SCRATCH_FOLDERS.get(top, launch.spec.work), rest)
+    if top in SCRATCH_FOLDERS:
+        return at if rest and not any(workdirs.overlap((at, each)) for each in launch.spec.mounts) else ""
+    return at if top == "work" and rest and at.startswith(tuple(f"{e}/" for e in launch.spec.mounts)) else ""
 
 
 def _is_in_the_system(at: str) -> bool:
-    folder, name = os.path.split(at)
-    return is_plain(at) and folder in SYSTEM_FOLDERS and at not in SYSTEM_FOLDERS and name != DECOY
+    return is_plain(at) and os.path.dirname(at) in SYSTEM_FOLDERS and at not in SYSTEM_FOLDERS
 
 
 def _is_lacking(launch: Launch, at: str, own: list[str]) -> bool:

@@ -5,9 +5,7 @@ import os
 
 from tidepool.drivers.interface import Frozen
 from tidepool.drivers.sandbox import bubblewrap
-from tidepool.drivers.sandbox.guards.watch import Watch
 from tidepool.drivers.snapshot import placeholders
-from tidepool.drivers.snapshot.run import SnapshotRun
 from tidepool.drivers.snapshot.sandbox import SnapshotSandbox
 from tidepool.drivers.snapshot.tripwires import Tripped, Tripwires
 from tidepool.model.errors import TidepoolError
@@ -49,7 +47,8 @@ class WatchedSandbox(SnapshotSandbox):
         try:
             if placeholders.lay_out(state, self._launch.spec.folders):
                 bubblewrap.give_to_jobs(state)
-            self._wires, self._placeholders = Tripwires(self._launch), placeholders.Watch(state)
+            self._placeholders = placeholders.Watch(state)
+            self._wires = Tripwires(self._launch, self._placeholders.under_wires)
         except (ValueError, TidepoolError) as error:
             self._verdict = self._verdict or Outcome(
                 Cause.CANNOT_START, 127, f"its unsent files cannot be laid out: {error}"
@@ -61,12 +60,12 @@ class WatchedSandbox(SnapshotSandbox):
             self._wires.add_to(plan)
         return plan
 
-    def _before_start(self, init: int) -> None:
-        if self._wires:
-            self._wires.hold(init)
-
-    def _look_over(self, run: SnapshotRun, limits: Watch) -> Outcome | None:
-        return super()._look_over(run, limits) or self._judge_wires()
+    async def _before_start(self, init: int) -> None:
+        try:
+            if self._wires:
+                await in_thread(self._wires.arm, init)
+        except OSError as error:
+            self._end(Outcome(Cause.HOST_FAULT, detail=f"it cannot watch unsent folders: {error}"))
 
     async def _run_once(self) -> Outcome:
         self._listen()
@@ -121,7 +120,7 @@ class WatchedSandbox(SnapshotSandbox):
     def _judge_wires(self) -> Outcome | None:
         try:
             if self._wires:
-                self._wires.check()
+                self._wires.check(goes_on=not self._has_ended)
         except Tripped as why:
             return Outcome(Cause.EXITED, 1, f"{why}. Declare what it needs there as an input")
         except OSError:

@@ -1,6 +1,8 @@
 /* Part of fsnotify.c. Finds the file of a watch, which the kernel gives only as a device, an inode and a handle. */
-#include <ftw.h>
+#include <dirent.h>
 #include <glob.h>
+#include <mntent.h>
+#include <search.h>
 #include "fdstore.h"
 
 static const char *jobs_folders[] = { "/work/", "/tmp/", "/dev/shm/", "/var/tmp/" };
@@ -34,11 +36,49 @@ static bool is_watched(const char *path, const struct stat *its, int flags)
 	return its->st_ino == watched.inode && (its->st_dev == kdev_to_odev(watched.device) || has_same_watch(path, flags));
 }
 
-static int take_if_watched(const char *path, const struct stat *its, int kind, struct FTW *place)
+static int by_text(const void *one, const void *other)
 {
-	if (!strcmp(path + place->base, ".tidepool-not-sent")) /* DECOY in model/job_paths.py */
-		return FTW_SKIP_SUBTREE;
-	return kind != FTW_NS && is_watched(path, its, IN_DONT_FOLLOW) && (watched.path = xstrdup(path));
+	return strcmp(one, other);
+}
+
+/* A look at one would be taken for the job's. See WIRE in model/job_paths.py. */
+static void *find_wires(void)
+{
+	FILE *mounts = setmntent("/proc/self/mounts", "r");
+	static char line[4 * PATH_MAX];
+	struct mntent mount;
+	void *wires = NULL;
+
+	while (mounts && getmntent_r(mounts, &mount, line, sizeof(line)))
+		if (!strcmp(mount.mnt_fsname, "tidepool-wire"))
+			tsearch(strdup(mount.mnt_dir), &wires, by_text);
+	endmntent(mounts);
+	return wires;
+}
+
+/* `path` has room for PATH_MAX bytes. */
+static bool search(char *path, void *wires)
+{
+	size_t end = strlen(path);
+	bool is_found = false;
+	struct dirent **names;
+	struct stat its;
+	int count;
+
+	if (tfind(path, &wires, by_text) || lstat(path, &its))
+		return false;
+	if (is_watched(path, &its, IN_DONT_FOLLOW))
+		return (watched.path = xstrdup(path));
+	if (!S_ISDIR(its.st_mode) || (count = scandir(path, &names, NULL, NULL)) < 0)
+		return false;
+	for (int at = 0; at < count; free(names[at++])) {
+		const char *name = names[at]->d_name;
+
+		if (!is_found && strcmp(name, ".") && strcmp(name, ".."))
+			is_found = snprintf(path + end, PATH_MAX - end, "/%s", name) < PATH_MAX - end && search(path, wires);
+	}
+	free(names);
+	return is_found;
 }
 
 /* A restore finds such a file among the deleted ones that it makes again, and so needs no path. */
@@ -63,11 +103,17 @@ static bool is_deleted_and_held(void)
 
 static int find_watched(unsigned device, ino_t inode, FhEntry *handle)
 {
+	static void *wires;
+	char path[PATH_MAX];
+
+	wires = wires ?: find_wires();
 	watched.device = device, watched.inode = inode, watched.handle = handle;
 	learn_workdir();
-	for (int i = 0; i < ARRAY_SIZE(jobs_folders); i++)
-		if (nftw(jobs_folders[i], take_if_watched, 16, FTW_PHYS | FTW_ACTIONRETVAL) > 0)
+	for (int i = 0; i < ARRAY_SIZE(jobs_folders); i++) {
+		snprintf(path, sizeof(path), "%.*s", (int)strlen(jobs_folders[i]) - 1, jobs_folders[i]);
+		if (search(path, wires))
 			return handle->path = watched.path, 0;
+	}
 	if (is_deleted_and_held())
 		return 0;
 	pr_err("A watched file has no name in the job's folders\n");

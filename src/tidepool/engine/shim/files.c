@@ -105,9 +105,20 @@ EXPORT int64_t inode_shown_for(const char *path, int64_t device, int64_t inode) 
     return mount ? shown_inode(mount, inode) : inode;
 }
 
+/* `keys` begins with their count, and is then sorted. */
+static int is_among(uint64_t key, const uint64_t *keys) {
+    for (uint64_t low = 1, high = keys[0] + 1, middle; low < high;) {
+        if (keys[middle = (low + high) / 2] == key) return 1;
+        if (keys[middle] < key) low = middle + 1;
+        else high = middle;
+    }
+    return 0;
+}
+
 /* Describes the next of a folder's entries, at most 2048, and returns how many. `names` gets those of its folders,
- * or of all, each followed by a slash. */
-EXPORT long describe_entries(long folder, uint64_t key, struct record *records, char *names, long names_all, long position) {
+ * or of all, each followed by a slash. It does not look at `wires`. */
+EXPORT long describe_entries(long folder, uint64_t key, struct record *records, char *names, long names_all, long position,
+                             const uint64_t *wires) {
     char listing[2048 * 24] __attribute__((aligned(8)));
     long size = list_folder(folder, listing, sizeof listing), count = 0;
     for (struct dirent *item = (void *)listing; (char *)item < listing + size; item = (void *)item + item->length) {
@@ -116,8 +127,9 @@ EXPORT long describe_entries(long folder, uint64_t key, struct record *records, 
         *record = (struct record){hash_name(key, item->name), key, position, item->next, item->inode,
                                   .type = item->type, .name_length = length};
         record->is_later = is_later(position) && position == later_position(item->name);
-        if (!is_dots && (error = describe(folder, item->name, AT_SYMLINK_NOFOLLOW, record))) return error;
-        if (names_all || (record->type == 4 && !is_dots))
+        long is_passed = is_dots || is_among(record->key, wires);
+        if (!is_passed && (error = describe(folder, item->name, AT_SYMLINK_NOFOLLOW, record))) return error;
+        if (names_all || (record->type == 4 && !is_passed))
             memcpy(names, item->name, length), names += length, *names++ = '/';
         position = item->next;
     }

@@ -188,7 +188,9 @@ static long give_all(struct listing *to, const struct entry *folder, int64_t cha
     for (; index < folder->count && to->restores == TABLE->restores; index++) {
         struct entry *entry = ROW(entry, entries, folder->first + index);
         to->position = entry->position;
-        if (give(to, in_table(entry->name), entry->name_length, entry->listed_inode, entry->type, is_unchanged)) return FULL;
+        const char *name = in_table(entry->name);
+        int is_wire = !entry->inode && !(entry->name_length <= 2 && is_same(name, "..", entry->name_length)); /* a look trips it */
+        if (give(to, name, entry->name_length, entry->listed_inode, entry->type, is_unchanged || is_wire)) return FULL;
     }
     to->position = resumed;
     return is_unchanged ? 0 : give_additions(to, folder, changed);

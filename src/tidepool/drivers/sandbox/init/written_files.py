@@ -3,7 +3,7 @@
 import os
 import time
 
-from tidepool.drivers.sandbox.init import work
+from tidepool.drivers.sandbox.init import wires, work
 from tidepool.drivers.sandbox.init.inotify import ACCESS, NO_LINKS, OPEN, Inotify
 from tidepool.drivers.sandbox.init.procfs import live_pids, read_proc
 
@@ -104,10 +104,10 @@ def _start_of(pid: str) -> float:
 
 
 def _changed_since(moment: float) -> "list[str]":
-    folders, changed = list(PLACES), []
+    folders, changed, wired = list(PLACES), [], wires.mounted()
     for folder in folders:
         for entry in os.scandir(folder):
-            if entry.name.startswith(".tidepool-"):
+            if entry.name.startswith(".tidepool-") or os.fsencode(entry.path) in wired:
                 continue
             if entry.is_dir(follow_symlinks=False):
                 folders.append(entry.path)

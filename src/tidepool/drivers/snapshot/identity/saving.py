@@ -67,6 +67,7 @@ class Saver:
         """It walks what cannot change, so make it while the job runs."""
         self._shim, self._records, self._mounts = shim, records, walking.mount_points()
         self._fixed: set[int] = set()
+        walking.find_wires()
         for top in walking.read_only_trees(self._mounts):
             room = walking.MOST_READ_ONLY * RECORD.size
             for path, content in walking.walk(shim, top, self._mounts):
@@ -87,6 +88,7 @@ class Saver:
     def save(self, loose: bytes, folders: set[bytes]) -> None:
         self._records.put(LOOSE, loose)
         keys = {LOOSE, *self._fixed}
+        walking.find_wires()
         for top in walking.WRITABLE:
             keys.update(self._put(*found) for found in walking.walk(self._shim, top, self._mounts))
         for path in folders:

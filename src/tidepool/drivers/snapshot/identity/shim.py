@@ -4,6 +4,7 @@ import ctypes
 import mmap
 import os
 import struct
+from array import array
 
 from tidepool.drivers.snapshot.identity.layout import NEXT, RECORD, WAYS_IN
 
@@ -55,12 +56,17 @@ class Shim:
         self._checked("describe", _AT_FDCWD, path, 0, ctypes.addressof(record))
         return record.raw
 
-    def describe_entries(self, folder: int, key: int, names_all: bool) -> tuple[bytes, list[bytes]]:
+    def describe_entries(
+        self, folder: int, key: int, names_all: bool, wires: list[bytes]
+    ) -> tuple[bytes, list[bytes]]:
         """A record for each name, in order, and the names: all, or only the folders'."""
+        keys = array("Q", [len(wires), *sorted(self.key(key, name) for name in wires)])
         records, names = bytearray(), []
         at, text = ctypes.addressof(self._records), ctypes.addressof(self._text)
         position = 0  # of which the kernel may keep only a part
-        while count := self._checked("describe_entries", folder, key, at, text, names_all, position):
+        while count := self._checked(
+            "describe_entries", folder, key, at, text, names_all, position, keys.buffer_info()[0]
+        ):
             records += ctypes.string_at(at, count * RECORD.size)
             position = RECORD.unpack(records[-RECORD.size :])[NEXT]
             names += self._text.value.split(b"/")[:-1]

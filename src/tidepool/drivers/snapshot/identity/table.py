@@ -67,6 +67,7 @@ class Table:
         """Inner folders come first, so that each entry of a folder has its listing."""
         paths = [path for path in tops if self._shim.key(0, path) in self._records]
         found = {}
+        walking.find_wires()
         for path in paths:
             try:
                 content, names = found[path] = walking.listing(self._shim, path, names_all=True)

@@ -3,9 +3,9 @@
 import _socket
 import os
 
-from tidepool.drivers.sandbox.init import work
+from tidepool.drivers.sandbox.init import wires, work
 from tidepool.drivers.snapshot.identity.shim import Shim
-from tidepool.model.job_paths import DECOY, SOFTWARE
+from tidepool.model.job_paths import SOFTWARE
 
 TYPE_CHECKING = False  # importing `typing` would slow every start
 if TYPE_CHECKING:
@@ -15,6 +15,7 @@ WRITABLE = [os.fsencode(path) for path in work.WRITABLE]
 HOSTS = [os.fsencode(path) for path in SOFTWARE]
 MOST_READ_ONLY = 500_000  # names in one mount. A larger one is treated as the host's software is.
 _LIVE = [b"/proc", b"/dev/pts", b"/dev/mqueue"]
+_wires: dict[bytes, list[bytes]] = {}  # their names, by folder
 
 
 def is_under(path: bytes, tops: list[bytes]) -> bool:
@@ -34,13 +35,19 @@ def is_live(path: bytes) -> bool:
 def mount_points() -> list[bytes]:
     with open("/proc/self/mountinfo", "rb") as file:
         points = {line.split(b" ")[4].decode("unicode_escape").encode("latin-1") for line in file}
-    return sorted(filter(os.path.exists, points))
+    return sorted(filter(os.path.exists, points - wires.mounted()))
+
+
+def find_wires() -> None:
+    """Before each round of listings, as the job may have renamed a folder above one."""
+    _wires.clear()
+    for folder, name in map(os.path.split, wires.mounted()):
+        _wires.setdefault(folder, []).append(name)
 
 
 def read_only_trees(mounts: list[bytes]) -> list[bytes]:
     """The job's software and data, and the sandbox's own few files. The host's is too large to walk."""
-    decoys = (path for path in mounts if path.endswith(DECOY.encode()))  # a listing from records stamps none
-    others = [*WRITABLE, *_LIVE, *HOSTS, *decoys]
+    others = [*WRITABLE, *_LIVE, *HOSTS]
     return [path for path in mounts if not is_under(path, others) and os.path.isdir(path)]
 
 
@@ -55,7 +62,7 @@ def open_folder(path: bytes) -> int:
 def listing(shim: Shim, path: bytes, names_all: bool) -> tuple[bytes, list[bytes]]:
     folder = open_folder(path)
     try:
-        return shim.describe_entries(folder, shim.key(0, path), names_all)
+        return shim.describe_entries(folder, shim.key(0, path), names_all, _wires.get(path, []))
     finally:
         os.close(folder)
 

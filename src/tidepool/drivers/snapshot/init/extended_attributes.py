@@ -4,6 +4,7 @@ import errno
 import json
 import os
 
+from tidepool.drivers.sandbox.init import wires
 from tidepool.drivers.snapshot.identity import walking
 from tidepool.drivers.snapshot.init.job import Job, read
 from tidepool.drivers.snapshot.init.part import Part, lasting
@@ -66,7 +67,7 @@ def _put_back(record: "Record") -> None:
 
 def _files() -> "Iterator[tuple[bytes, bytes]]":
     """The path of each, and a way to it that is not too long."""
-    paths, mounts = list(walking.WRITABLE), set(walking.mount_points())
+    paths, mounts = list(walking.WRITABLE), {*walking.mount_points(), *wires.mounted()}
     yield from ((top, top) for top in walking.WRITABLE)
     while paths:
         folder = walking.open_folder(path := paths.pop())

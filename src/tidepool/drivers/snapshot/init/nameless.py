@@ -6,10 +6,9 @@ The other end is engine/edits/deleted_mappings.h.
 import os
 import stat
 
-from tidepool.drivers.sandbox.init import work
+from tidepool.drivers.sandbox.init import wires, work
 from tidepool.drivers.snapshot.init.job import Job, Process, read
 from tidepool.drivers.snapshot.init.part import Part, passing
-from tidepool.model.job_paths import DECOY
 
 DELETED = " (deleted)"
 TOPS = tuple(f"{top}/" for top in work.WRITABLE)
@@ -85,9 +84,10 @@ class _Names:
     def find(self, top: str, inode: int) -> str:
         if top not in self._by_top:
             found = self._by_top[top] = {}
+            wired = wires.mounted()
             for folder in (folders := [top]):
                 for entry in os.scandir(folder):
-                    if entry.is_dir(follow_symlinks=False) and entry.name != DECOY:
+                    if entry.is_dir(follow_symlinks=False) and os.fsencode(entry.path) not in wired:
                         folders.append(entry.path)
                     else:
                         found[entry.inode()] = entry.path
