@@ -2,12 +2,14 @@
 
 import os
 import stat
+from functools import wraps
 from pathlib import Path
 
 import msgspec
 import pytest
 
 from tests.containers.small import make_root
+from tidepool.drivers.sandbox.init.wires import IN_DOUBT
 from tidepool.drivers.snapshot import placeholders
 from tidepool.drivers.snapshot.runtime import SnapshotRuntime
 from tidepool.host.inspection.files import FileQuery, JobFiles
@@ -109,7 +111,7 @@ async def test_a_bad_list_fails_the_job_and_not_the_host(start, path):
 def wired(start):
     """It has /home/ada and /scratch/x. /home/ada/old and /mnt/refs were not sent."""
 
-    def run(script, links=None, wires=("/mnt/refs",), **options):
+    async def run(script, links=None, wires=("/mnt/refs",), **options):
         names = [Unsent(name, stat.S_IFDIR | 0o755, 0, 0) for name in (b"home", b"home/ada", b"home/ada/d")]
         folders = (b"home/ada/old", b"home/ada/d/a b", b"tmp/large")
         names += (Unsent(name, stat.S_IFDIR | 0o755, 0, 0, is_wire=True) for name in folders)
@@ -118,7 +120,25 @@ def wired(start):
         inputs = {LIST: msgspec.msgpack.encode(names), OUTSIDE: msgspec.msgpack.encode(outside)}
         shell = "sh" if options else "bash"
         options |= {"inputs": inputs, "unsent": True, "mounts": ("/home/ada", "/scratch/x")}
-        return start((shell, "-c", f"cd /home/ada; {script}"), **options)
+        run.jobs.append(await start((shell, "-c", f"cd /home/ada; {script}"), **options))
+        return run.jobs[-1]
+
+    run.jobs = []
+    return run
+
+
+def again_if_lost(test):
+    """As a pool would, when the host says that other programs' mounts spoiled its check (9503)."""
+
+    @wraps(test)
+    async def run(wired, **others):
+        for _ in range(2):
+            try:
+                return await test(wired, **others)
+            except Exception:
+                if IN_DOUBT not in str(wired.jobs[-1].sandbox._verdict):
+                    raise
+        return await test(wired, **others)
 
     return run
 
@@ -148,11 +168,13 @@ async def moves(job):
         ("find /usr/local", "looked in '/usr/local/share/db'"),
     ],
 )
+@again_if_lost
 async def test_a_look_in_a_folder_that_was_not_sent_fails_a_restored_job(wired, look, why):
     await moves(job := await wired(f"mv d e; {MOVE}; {look}; true"))
     assert why in (await job.finish()).outcome.detail
 
 
+@again_if_lost
 async def test_a_job_that_goes_on_after_snapshots_is_watched_as_before(wired):
     for look, code in (("true", 0), ("test -e old/x", 1)):
         job = await wired(f"{MOVE}; {look}; true")
@@ -162,6 +184,7 @@ async def test_a_job_that_goes_on_after_snapshots_is_watched_as_before(wired):
         assert (await job.finish()).outcome.exit_code == code
 
 
+@again_if_lost
 async def test_and_no_snapshot_follows_one(wired):
     job = await wired(f"cat old/x; {MOVE}")
     await job.until((job.work / "home/ada/waiting").exists)
@@ -169,6 +192,7 @@ async def test_and_no_snapshot_follows_one(wired):
     assert "looked in '/home/ada/old'" in (await job.finish()).outcome.detail
 
 
+@again_if_lost
 async def test_all_its_folders_are_saved_and_a_look_for_what_home_lacks_is_no_use(wired):
     hold = "cd /scratch/x; echo kept >a; echo gone >b; exec 3<b; rm b; i=$(stat -c %i a); cd - >/dev/null"
     # A snapshot searches the job's folders for what these hold.
@@ -183,6 +207,7 @@ async def test_all_its_folders_are_saved_and_a_look_for_what_home_lacks_is_no_us
     )
 
 
+@again_if_lost
 async def test_no_link_is_made_through_another_or_among_the_systems_files(wired):
     job = await wired("true", {"/a": b"/oldroot/tmp", "/a/b": b"x"})
     assert (await job.sandbox.next_event()).cause is Cause.CANNOT_START
@@ -193,12 +218,14 @@ async def test_no_link_is_made_through_another_or_among_the_systems_files(wired)
     assert (await job.finish()).outcome == Outcome(Cause.EXITED, 0)
 
 
+@again_if_lost
 async def test_the_system_keeps_its_own_files_and_a_job_cannot_add_to_them(wired):
     adds = "echo x >/etc/tool.conf || touch /usr/db/x || touch /usr/local/share/x || umount /usr/db"
     job = await wired(f"id -un; {adds} && echo made")
     assert (await job.finish()).stdout == "job\n"
 
 
+@again_if_lost
 async def test_an_image_keeps_its_own_names_among_the_tripwires(wired, tmp_path):
     make_root(root := tmp_path / "image/root")
     root.with_name("variables").touch()

@@ -22,6 +22,7 @@ from tidepool.model.unsent import MOST_ADDED, MOST_OUTSIDE, MOST_WIRES, OUTSIDE,
 
 _MOST_BYTES = 8 << 20
 _MOST_SECONDS = 240
+_IN_TURN = threading.Lock()  # since one job's mounts can spoil the check of another's
 
 
 class Tripped(Exception):
@@ -42,7 +43,7 @@ class Tripwires:
             raise ValueError("one of its links or tripwires lies behind another")
         if not all(0 < len(to) < 4096 and 0 not in to for to in given.links.values()):
             raise ValueError("one of its links has no proper target")
-        if any(len(os.fsencode(at)) >= 4096 for at in inside):
+        if any(len(os.fsencode(at)) > 4000 for at in inside):
             raise ValueError("one of its tripwires has too long a path")
         if len(given.added) > MOST_ADDED or not all(map(_is_in_the_system, given.added)):
             raise ValueError("it has too many tripwires in the system's folders, or one outside them")
@@ -86,15 +87,17 @@ class Tripwires:
     def _run(self, namespace: int, new: list[bytes], goes_on: bool) -> bytes:
         """Only a process with one thread can enter a user namespace."""
         order = (namespace, new, len(self._paths), goes_on)
+        modules = own_files.init_with(wires.__name__, order, bubblewrap.PYTHON)
         try:
-            done = subprocess.run(
-                [bubblewrap.PYTHON, "-I", "-S", "-c", own_files.RUN_INIT, "0"],
-                input=own_files.init_with(wires.__name__, order, bubblewrap.PYTHON),
-                capture_output=True,
-                pass_fds=[namespace],
-                timeout=_MOST_SECONDS,
-                check=False,
-            )
+            with _IN_TURN:
+                done = subprocess.run(
+                    [bubblewrap.PYTHON, "-I", "-S", "-c", own_files.RUN_INIT, "0"],
+                    input=modules,
+                    capture_output=True,
+                    pass_fds=[namespace],
+                    timeout=_MOST_SECONDS,
+                    check=False,
+                )
         except subprocess.TimeoutExpired:
             raise OSError("its mounts took too long") from None
         if done.returncode:

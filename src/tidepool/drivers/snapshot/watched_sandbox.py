@@ -123,6 +123,6 @@ class WatchedSandbox(SnapshotSandbox):
                 self._wires.check(goes_on=not self._has_ended)
         except Tripped as why:
             return Outcome(Cause.EXITED, 1, f"{why}. Declare what it needs there as an input")
-        except OSError:
-            return _UNWATCHED
+        except OSError as error:
+            return Outcome(Cause.LOST, detail=f"the host cannot tell where it looked: {error}")
         return None

@@ -13,6 +13,7 @@ from tidepool.drivers.sandbox.init.seccomp import checked, libc
 from tidepool.model.job_paths import WIRE
 
 SOURCE = f"/run/{WIRE}"  # which each of the others is bound from
+IN_DOUBT = "the machine's mounts changed during the check"
 _READ_ONLY_AND_INERT, _BIND, _EXPIRE_WITHOUT_FOLLOWING = 0xF, 0x1000, 0xC
 _GET_OWNER = 0xB701
 
@@ -35,7 +36,7 @@ def main(namespace: int, new: "list[bytes]", count: int, goes_on: bool) -> None:
         if len(new := sorted(mounted("self", proc) - {SOURCE.encode()})) != count:
             raise OSError("a tripwire has gone")
         for path in new:
-            if not _expires(path):
+            if _was_used(path):
                 os.write(1, marshal.dumps(path))
                 return
     for path in new if goes_on else ():
@@ -47,14 +48,24 @@ def _make_source() -> None:
     """Of devpts, since `df` passes over that, and it caches no absent name that a walk could stop at."""
     at, flags = SOURCE.encode(), ctypes.c_ulong(_READ_ONLY_AND_INERT)
     checked(libc.mount(WIRE.encode(), at, b"devpts", flags, b"newinstance"))
-    for looks in (False, True, True):
-        _arm(at)
-        if looks:
-            os.path.lexists(at + b"/absent")
-        if _expires(at) == looks:
-            raise OSError("the kernel does not tell whether a mount was used")
-        if looks and not _expires(at):
-            raise OSError("an unused mount does not expire")
+    _arm(at)
+    os.path.lexists(at + b"/absent")
+    if _expires(at) or not any(_expires(at) for _ in range(100)):
+        raise OSError("the kernel does not tell whether a mount was used")
+
+
+def _was_used(path: bytes) -> bool:
+    """Our own walk can clear the mark, if the machine's mounts change just as it arrives.
+
+    The kernel then walks again in its slower way, which clears the mark of a mount that it only passes.
+    """
+    os.lstat(source := SOURCE.encode())
+    _expires(source)
+    if _expires(source + b"/../.." + path):
+        return False
+    if ctypes.get_errno() == errno.EAGAIN and not _expires(source):
+        raise OSError(IN_DOUBT)
+    return True
 
 
 def _arm(path: bytes) -> None:
