@@ -8,7 +8,9 @@ _MODULES = {
     "tidepool.files": "linked_results",
     "tidepool.model": "job_paths",
     "tidepool.drivers.sandbox": "folders leftovers log_tails",
-    "tidepool.drivers.sandbox.init": "allocations call_offs exits inotify procfs seccomp written_files work",
+    "tidepool.drivers.sandbox.init": (
+        "allocations call_offs exits inotify procfs seccomp wires written_files work"
+    ),
     "tidepool.drivers.vm": "guest_drive guest_init guest_job guest_links",
 }
 _FOR_OLDER_PYTHONS = b"from __future__ import annotations\n"
