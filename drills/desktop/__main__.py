@@ -85,7 +85,8 @@ def main(scene: str, folder: Path) -> None:
         run("tar", "-cf", code.name, "-C", CHECKOUT, "--exclude=__pycache__", "src", "drills")
         command = [
             *("timeout", str(MOST_SECONDS), "qemu-system-x86_64", "-machine", "q35", "-accel", TCG),
-            *("-cpu", CPU, "-smp", "4", "-m", "6G", "-nic", "none", "-display", "none", "-no-reboot"),
+            *("-cpu", CPU, "-smp", "4", "-m", "6G", "-nic", "none", "-display", "none"),
+            *(() if scene == "reboot" else ("-no-reboot",)),
             *("-kernel", f"{folder}/vmlinuz", "-initrd", f"{folder}/initrd.img"),
             *("-append", options if scene in WITH_GNOME else f"{options} systemd.mask=gdm.service"),
             *("-drive", f"file={folder}/disk,format=raw,if=virtio,snapshot=on"),

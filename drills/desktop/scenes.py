@@ -8,6 +8,7 @@ import struct
 import time
 from pathlib import Path
 
+from drills.desktop.reboot import reboot
 from drills.desktop.service import guards, snapshots
 from drills.desktop.system import CHAIN, HOME, HOST, deploy, doctor, restart_host, say, sh, until, write
 
@@ -166,7 +167,14 @@ def shared() -> None:
     say("Leaving undid both mounts' options.")
 
 
-SCENES = {"sleep": sleep, "kvm": kvm, "shared": shared, "guards": guards, "snapshots": snapshots}
+SCENES = {
+    "sleep": sleep,
+    "kvm": kvm,
+    "shared": shared,
+    "guards": guards,
+    "snapshots": snapshots,
+    "reboot": reboot,
+}
 
 if __name__ == "__main__":
     options = dict(word.partition("=")[::2] for word in Path("/proc/cmdline").read_text().split())

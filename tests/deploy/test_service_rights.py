@@ -18,7 +18,7 @@ def test_only_a_host_gets_kvm_and_may_keep_the_machine_awake_until_it_leaves(tmp
     monkeypatch.setattr(service, "POLKIT_RULE", rule)
     monkeypatch.setattr(service, "DBUS_POLICY", tmp_path / service.DBUS_POLICY.name)
     service.start_service(role)
-    wanted = set(service.unit_text(role).split()) & set(service.HOST_HELPERS)
+    wanted = set(service.unit_text(role).replace("=", " ").split()) & set(service.HOST_HELPERS)
     assert wanted == {path.name for path in tmp_path.glob("*.service")} - {service.unit_name(role)}
     assert ("tidepool-privacy.service" in wanted) == service.DBUS_POLICY.exists() == (role is Role.HOST)
     assert calls[-1].startswith("systemctl restart")

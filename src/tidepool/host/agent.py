@@ -245,6 +245,7 @@ class Agent:
 
     async def stop(self, going: events.Going = events.Going.STOP) -> None:
         """Parks the jobs, kills them, says that they are lost, and ends every task (rule 12)."""
+        log.info("Stopping%s", "" if going is events.Going.STOP else f" for a {going}")
         self.tell(events.Leaving(going))
         asked_at = -inf
         while not (self._over or self._core.may_leave(self._now(), is_heard=self.link.is_connected)):

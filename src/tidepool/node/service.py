@@ -22,7 +22,7 @@ PACKAGE = Path("/usr/lib/tidepool")
 JOIN_UNIT = "tidepool-join.service"  # only the package has it
 POLKIT_RULE = Path("/etc/polkit-1/rules.d/50-tidepool.rules")
 DBUS_POLICY = Path("/etc/dbus-1/system.d/tidepool-dbus.conf")
-HOST_HELPERS = ("tidepool-privacy.service", "tidepool-reserve.service")
+HOST_HELPERS = ("tidepool-privacy.service", "tidepool-reserve.service", "tidepool-sleep.service")
 BACKUP_UNITS = ("tidepool-backup.timer", "tidepool-backup.service")
 # They do not run as root, and look at their clients' or their victims' processes.
 PROCESS_READERS = tuple(
