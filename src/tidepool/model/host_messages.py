@@ -339,6 +339,8 @@ class Stay(Message, frozen=True):
 
     job: JobId
     seconds: float
+    is_erased: bool = False  # so its own disk is of no use
+    works_on: bool = False  # no host could take the job yet, so it need not be stopped meanwhile
 
 
 class Abort(Message, frozen=True):

@@ -94,6 +94,7 @@ class Tuning(Struct, frozen=True, forbid_unknown_fields=True):
         0.0  # a lab whose disks are emptied at each boot, so that its jobs must leave
     )
     erased_seconds_a_gigabyte: float = 0.0  # more, for the memory that the job asks for
+    far_drafts: bool = False
     erased_copy_seconds: float = 0.0  # such a lab, for a copy
     write_back_loss_seconds: float = 1000.0  # a host without the memory for a directory that changes fast
     last_core_loss_seconds: float = 450.0  # a host with no core to spare, whose jobs pay for its agent's CPU

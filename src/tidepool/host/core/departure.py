@@ -8,10 +8,12 @@ from math import inf
 
 from tidepool.host.core.events import Going
 from tidepool.host.core.instance import Instance
+from tidepool.model.host_messages import Stay
 from tidepool.model.ids import JobId
 
 LEAVING_SECONDS = 20.0  # for which it waits for a job's next step
 LONGEST_LEAVING_SECONDS = 600.0
+LONGEST_STAY_SECONDS = 1200.0  # in an erased lab. systemd forces a reboot after half an hour.
 ANSWER_SECONDS = 1.0  # for its controller to ask something of it
 
 _AWAY_SECONDS = {Going.RESTART: 15.0, Going.REBOOT: 180.0}
@@ -26,6 +28,7 @@ class Departure:
         self._began = self._stepped_at = now
         self._steps: set[tuple[JobId, type]] = set()
         self._asked_until = -inf
+        self._longest = LONGEST_LEAVING_SECONDS
 
     def step(self, job: JobId, kind: type, now: float) -> None:
         """Saves hold each other up, so each begins the wait anew. A step that is repeated does not."""
@@ -33,14 +36,16 @@ class Departure:
             self._steps.add((job, kind))
             self._stepped_at = now
 
-    def stay(self, until: float) -> None:
-        self._asked_until = max(self._asked_until, until)
+    def stay(self, order: Stay, now: float) -> None:
+        self._asked_until = max(self._asked_until, now + order.seconds)
+        if order.is_erased:
+            self._longest = LONGEST_STAY_SECONDS
 
     def is_over(
         self, instances: Iterable[Instance], now: float, *, is_heard: bool, has_drafts: bool, is_writing: bool
     ) -> bool:
         """`is_heard`: by a controller. The other two are about the drafts that it keeps for other hosts."""
-        if now >= self._began + LONGEST_LEAVING_SECONDS:
+        if now >= self._began + self._longest:
             return True
         if is_writing or (is_heard and has_drafts and now < self._began + ANSWER_SECONDS):
             return False
@@ -53,4 +58,4 @@ class Departure:
         if instance.is_parking:
             return has_time or instance.save.is_capturing
         is_safe = self.back_in > 0 and last is not None and last.is_parked
-        return is_heard and (now < self._asked_until or (has_time and not is_safe))
+        return now < self._asked_until or (is_heard and has_time and not is_safe)

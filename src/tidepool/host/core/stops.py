@@ -88,11 +88,13 @@ class Leaving:
     outcome: Outcome  # how the instance ends, whatever its job does
     doubts_capture: bool  # one was under way
     doubted_until: float = inf
+    parks: bool = True
+    works_until: float = -inf  # as its controller has said
 
     def is_outlived(self, alarm: Alarm, now: float) -> bool:
         """Call only between captures, since no signal takes effect while the job is stopped."""
         self.doubted_until = min(self.doubted_until, now + FAILURE_DOUBT_SECONDS)
-        return alarm.has_come(self.doubted_until, now)
+        return alarm.has_come(max(self.doubted_until, self.works_until), now)
 
 
 class Hold(Enum):

@@ -14,6 +14,7 @@ from tidepool.model.line import seen_by
 from tidepool.model.reasons import Reason
 from tidepool.model.site_messages import Skip
 from tidepool.site.copies.keeper import Keeper
+from tidepool.site.copies.rescue import left_behind
 from tidepool.site.copies.save import Capture, SavePhase
 from tidepool.site.fleet import Host
 from tidepool.site.job import Job
@@ -47,7 +48,7 @@ class Returns:
         is_alive = runner.in_touch and instance is not None and instance.ending is None
         if runner.is_erased_now or not is_alive:
             self._keep_draft(job, runner)
-        if runner.in_touch and runner.is_leaving and instance and (is_alive or job.save.is_rescue):
+        if runner.in_touch and runner.is_leaving and instance and (is_alive or left_behind(job, instance)):
             return self._sees_off(job, runner, instance)
         if is_alive or (instance and instance.ending and instance.ending.output):
             return False  # it runs, or its own end has been handed in
@@ -61,10 +62,9 @@ class Returns:
         return awaited is not None
 
     def _sees_off(self, job: Job, runner: Host, instance: InstanceReport) -> bool:
-        """Its job is standing still, or soon will be."""
-        state, holders = self._state, job.save.holders
-        is_captured = instance.ending or (instance.proposal and instance.proposal.must_be_saved)
-        if runner.back_in and (parked_on(job, runner) or not is_captured):
+        state, holders, proposal = self._state, job.save.holders, instance.proposal
+        is_last = proposal is not None and (proposal.must_be_saved or instance.ending is not None)
+        if runner.back_in and (parked_on(job, runner) or not is_last):
             route = job.way_to_holders or [link.outward for link in runner.links[:2]]
             seconds = max((link.owed_bytes + job.size) / link.budget for link in route)
             is_quicker = seconds < QUICK_SAVE_SECONDS and runner.back_in > RESTORE_SECONDS
@@ -73,21 +73,22 @@ class Returns:
                 return True
             if not state.clock.reached(runner.leaves_since + 2 * QUICK_SAVE_SECONDS):
                 self._ask_to_stay(job, runner)
-        elif runner.is_erased_now and (
-            state.detector.are_many_due() or any(map(state.detector.is_due_back, holders))
-        ):
+            return False
+        sources = state.sources(job, proposal.checkpoint) if proposal and is_last else []
+        if any(not host.is_leaving for host in sources):
+            return False  # it is out
+        is_early = state.detector.are_many_due() or any(map(state.detector.is_due_back, holders))
+        if runner.is_erased_now and is_early:
             self._set_aside(job)
-            self._ask_to_stay(job, runner)
-            return True
-        elif runner.is_erased_now or self._keeper.to_holders(job):
-            self._ask_to_stay(job, runner)
-        return False
+        if runner.is_erased_now or self._keeper.to_holders(job):
+            self._ask_to_stay(job, runner, works_on=runner.is_erased_now and is_early)
+        return runner.is_erased_now and is_early
 
-    def _ask_to_stay(self, job: Job, runner: Host) -> None:
-        clock = self._state.clock
-        if clock.reached(job.run.asked_to_stay_at + STAY_SECONDS / 3):
-            job.run.asked_to_stay_at = clock.now
-            self._state.order(runner, Stay(job.id, STAY_SECONDS))
+    def _ask_to_stay(self, job: Job, runner: Host, *, works_on: bool = False) -> None:
+        clock, (asked_at, was_working) = self._state.clock, job.run.asked_to_stay
+        if works_on != was_working or clock.reached(asked_at + STAY_SECONDS / 3):
+            job.run.asked_to_stay = clock.now, works_on
+            self._state.order(runner, Stay(job.id, STAY_SECONDS, runner.is_erased_now, works_on))
             clock.again_in(STAY_SECONDS / 3)
 
     def _set_aside(self, job: Job) -> None:
