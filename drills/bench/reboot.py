@@ -47,9 +47,9 @@ def fleet_for(jobs: int, mib: int, *, erased: bool) -> Fleet:
     )
 
 
-def start_jobs(client: Client, jobs: int, mib: int) -> list[str]:
+def start_jobs(client: Client, jobs: int, mib: int, every: float | None = None) -> list[str]:
     command = ("python3", "-c", PROGRAM, str(mib))
-    spec = JobSpec(command, memory=_memory(mib), disk=100 * MIB, labels=(LABEL,))
+    spec = JobSpec(command, memory=_memory(mib), disk=100 * MIB, labels=(LABEL,), checkpoint_every=every)
     ids = [client.submit(spec) for _ in range(jobs)]
     wait_until("the jobs to print", lambda: all(_printed(client, job) for job in ids))
     return ids

@@ -5,7 +5,7 @@ from typing import assert_never
 
 from msgspec.structs import replace
 
-from drills.chaos.disk import Key
+from drills.chaos.disk import Key, added
 from drills.chaos.exports import Exports
 from drills.chaos.hardware import Hardware
 from drills.chaos.link import Link
@@ -49,6 +49,9 @@ class Agent(Shell):
         self.peers.report = self.link.send
         self._exports = Exports(self, self.link.send)
         self.process.spawn(self._keep_written)
+        for job in dict.fromkeys(job for job, _ in self.unchecked):
+            self.tell(events.Checking(job, 0))
+            self.process.after(world.random.choice((0.5, 5.0, 30.0)), self._check, job)
         for job, (note, unsent) in list(self.disk.notes.items()):
             if (job, note.proposal.checkpoint) in self.disk.written:
                 world.note("a parked job was found")
@@ -133,6 +136,15 @@ class Agent(Shell):
         await sleep(self.world.random.choice((0.1, 2.0, order.stock_seconds + 1)))
         self.world.note("software was stocked" if not self.disk.is_full else "stocking failed")
         self.link.send(Stocked(order.job, not self.disk.is_full))
+
+    def _check(self, job: JobId) -> None:
+        copies, beside = [], 0
+        for key in self.unchecked:
+            if key[0] == job and key in self.disk.synced and (state := self.disk.verify(key)):
+                copies.append(events.Copy(key[1], state.size, added(state.size, beside)))
+                beside = state.size
+        self.world.note("copies were checked after the greeting")
+        self.tell(events.Checked(job, tuple(copies)))
 
     async def _hand_in(self, job: JobId, note: Note, unsent: Lines) -> None:
         proposal = note.proposal

@@ -16,6 +16,7 @@ class Hardware:
         self.is_dialable = desktop.dialable
         self.is_lent = True
         self.is_revoked = False
+        self.checks_late = False  # its copies, after it has greeted its controller
         self.trouble: Cause | None = None  # how every start on it fails
         self.declines = self.fails_restores = False  # of snapshots
         self.has_been_broken = False  # so that it may be benched

@@ -33,6 +33,7 @@ def reboot_faults(world: World, faults: Faults, random: Random) -> list[Callable
             machine.power_off()
             world.clock.after(seconds * random.uniform(0.5, 1.5), machine.start)
 
+        machine.checks_late = random.random() < 0.6
         machine.stop_agent(Going.REBOOT, lambda: world.clock.after(0.5, go_off))
 
     def reboot_host() -> None:

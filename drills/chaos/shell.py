@@ -29,7 +29,9 @@ class Shell(ABC):
         self.jobs = world.new_process(machine.node)  # which a pause of the agent may leave running
         self.in_memory: dict[Key, State] = {}
         self.bases: dict[Key, Checkpoint] = {}  # of the captures that it holds only a delta of
-        left = [(key, state) for key in list(disk.written) if (state := disk.verify(key))]
+        self.unchecked = [key for key in disk.written if machine.checks_late and key[0] not in disk.notes]
+        early = [key for key in disk.written if key not in self.unchecked]
+        left = [(key, state) for key in early if (state := disk.verify(key))]
         disk.sync()
         copies, sizes = [], dict[str, int]()
         for (job, checkpoint), state in left:

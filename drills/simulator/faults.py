@@ -187,7 +187,7 @@ class Faults:
         self._off.remove(desktop.name)
         if desktop.lab in self._erased:
             desktop.erase()
-        seconds = self._costs.agent_start + desktop.store.verify_seconds
+        seconds = self._costs.agent_start + desktop.store.verify_seconds(desktop.parked)
         self._clock.after(seconds, self._boot, desktop, self._turns[desktop.name])
 
     def _stop(self, desktop: Desktop, how: Callable[[str], None], cause: str, *, reset: bool) -> None:

@@ -40,9 +40,22 @@ def test_a_host_that_will_be_back_goes_once_its_jobs_are_parked_unless_it_is_ask
     host = parked(Going.REBOOT)
     assert (host.vitals.reboots, stays(host)) == (True, 0)
     host.tell(Stay("7", 10.0))
-    assert (stays(host), stays(host, is_heard=False)) == (10, 0)
+    assert stays(host) == 10
     host.tell(Stay("7", 1e9))
     assert stays(host) == 599
+
+
+@pytest.mark.parametrize("is_reclaimed", [False, True])
+def test_an_erased_hosts_job_works_on_while_it_is_told_to_unless_the_owner_comes(is_reclaimed):
+    host = Script(spec=SPEC).run()
+    host.tell(events.Leaving(Going.REBOOT))
+    host.tell(Stay("7", 1e9, is_erased=True, works_on=True))
+    assert (host.wait(300), stays(host)) == ("", 900)
+    if is_reclaimed:
+        assert host.tell(events.Lending(False)) == "Halt"
+    else:
+        assert host.tell(Stay("7", 10.0, is_erased=True)) == "SetDue"
+        assert host.step(events.SafePoint) == "Capture" and not host.work[0].parks
 
 
 def test_any_other_waits_for_a_save_if_a_controller_hears_it():

@@ -92,7 +92,7 @@ class Agent:
         self.adapter = StoreAdapter(store, self.spawn, self.tell, core.has_any_of, mishaps)
         self.adapter.before_drop = self._note_saves
         self._mishaps = mishaps
-        self._parking = Parking(work.with_name("parked"), store)
+        self._parking = Parking(work.parent, store)
         self._core = core
         self._clock = WakingClock()
         self._memory = memory

@@ -31,7 +31,7 @@ from tidepool.node.checked_file import read_checked, write_checked
 
 log = logging.getLogger(__name__)
 
-_NOTE = "note.json"
+_FOLDER, _NOTE = "parked", "note.json"
 
 
 class Note(Struct, frozen=True):
@@ -46,9 +46,13 @@ class Note(Struct, frozen=True):
         return Parked(proposal.checkpoint, proposal.ran_seconds, self.follows, proposal if is_whole else None)
 
 
+def parked_jobs(data: Path) -> set[JobId]:
+    return {folder.name for folder in data.glob(f"{_FOLDER}/*")}
+
+
 class Parking:
-    def __init__(self, folder: Path, store: CopyStore) -> None:
-        self._folder = folder
+    def __init__(self, data: Path, store: CopyStore) -> None:
+        self._folder = data / _FOLDER
         self._store = store
 
     def park(self, job: JobId, source: Source, note: Note, spool: Spool, unsent: Unsent) -> None:

@@ -2,11 +2,13 @@
 
 import asyncio
 import logging
-from collections.abc import Awaitable, Callable, Iterator
+import time
+from collections.abc import Awaitable, Callable, Collection, Iterator
 from contextlib import ExitStack, contextmanager
 
 from tidepool.checkpoint.store import CopyStore
-from tidepool.host.core.events import Copy, CopyDamaged, MemoryPinned, Persisted
+from tidepool.host.core.departure import VERIFY_RATE
+from tidepool.host.core.events import Checked, Checking, Copy, CopyDamaged, MemoryPinned, Persisted
 from tidepool.host.memory_budget import MemoryBudget
 from tidepool.host.mishaps import Mishaps
 from tidepool.host.tasks import Spawn, Tell
@@ -18,21 +20,34 @@ from tidepool.tasks import in_thread
 log = logging.getLogger(__name__)
 
 SWEEP_EVERY_SECONDS = 600.0
+EARLY_CHECK_SECONDS = 3.0  # of a start, for copies that no job of this host's waits for
 REREAD_SECONDS = (10.0, 600.0)  # least and most
 TRIM_AGAIN_SECONDS = 0.25  # a transfer may still have held what was given up
 
 
-async def verify_what_is_left(store: CopyStore, mishaps: Mishaps) -> list[tuple[JobId, Copy]]:
-    """An earlier run's copies that are still good (rule 15)."""
-    for job in store.jobs():
-        for checkpoint in store.unverified(job):
-            with mishaps.containing(job, "verifying a copy"):
-                await in_thread(_is_good, store.verify, job, checkpoint)
-    return [
-        (job, Copy(checkpoint, *store.sizes(job, checkpoint)))
-        for job in store.jobs()
-        for checkpoint in store.versions(job)
+async def verify_what_is_left(
+    store: CopyStore, mishaps: Mishaps, first: Collection[JobId] = ()
+) -> tuple[list[tuple[JobId, Copy]], list[JobId]]:
+    """An earlier run's copies that are still good (rule 15), and the jobs whose copies are left for later.
+
+    A full store takes minutes to read, and the jobs that are `first` stand still meanwhile.
+    """
+    later, until = [], time.monotonic() + EARLY_CHECK_SECONDS
+    for job in sorted(store.jobs(), key=lambda job: (job not in first, store.used(job))):
+        if job in first or time.monotonic() + store.used(job) / VERIFY_RATE < until:
+            await _verify_left(store, mishaps, job)
+        else:
+            later.append(job)
+    copies = [
+        (job, Copy(each, *store.sizes(job, each))) for job in store.jobs() for each in store.versions(job)
     ]
+    return copies, later
+
+
+async def _verify_left(store: CopyStore, mishaps: Mishaps, job: JobId) -> None:
+    for checkpoint in store.unverified(job):
+        with mishaps.containing(job, "verifying a copy"):
+            await in_thread(_is_good, store.verify, job, checkpoint)
 
 
 class StoreAdapter:
@@ -50,6 +65,7 @@ class StoreAdapter:
         self._tell = tell
         self._is_held = is_held
         self._is_trimming = False
+        self._unchecked: set[JobId] = set()
         self._dropping: list[tuple[JobId, Checkpoint]] = []
         self._clearing: dict[JobId, asyncio.Task[None]] = {}
 
@@ -78,6 +94,19 @@ class StoreAdapter:
             if not is_good and checkpoint not in self.store.in_memory(job):
                 self._tell(CopyDamaged(job, checkpoint))
 
+    def check_later(self, jobs: list[JobId]) -> None:
+        async def check() -> None:
+            for job in jobs:
+                await _verify_left(self.store, self.mishaps, job)
+                good = (each for each in self.store.versions(job) if self.will_keep(job, each))
+                self._tell(Checked(job, tuple(self.describe(job, each) for each in good)))
+                self._unchecked.remove(job)
+
+        self._unchecked.update(jobs)
+        for job in jobs:
+            self._tell(Checking(job, self.store.used(job)))
+        self._spawn(check())
+
     async def persist(self, job: JobId, checkpoint: Checkpoint) -> None:
         with self.mishaps.containing(job, "writing a copy"):
             try:
@@ -103,7 +132,8 @@ class StoreAdapter:
 
     def drop_outlived(self, job: JobId, record: JobRecord) -> None:
         """The core does this for the copies that it knows of, which the doubted are not."""
-        for checkpoint in filter(record.has_outlived, self.store.doubted(job)):
+        doubted = () if job in self._unchecked else self.store.doubted(job)  # which may yet serve as bases
+        for checkpoint in filter(record.has_outlived, doubted):
             self.drop(job, checkpoint)
 
     def tidy(self, job: JobId, *, is_settled: bool = False) -> None:
@@ -152,7 +182,8 @@ class StoreAdapter:
         waits: dict[tuple[JobId, Checkpoint], tuple[float, float]] = {}  # each one's pause, and what is left
         while True:
             await asyncio.sleep(least)
-            doubted = [(job, each) for job in self.store.jobs() for each in self.store.doubted(job)]
+            jobs = (job for job in self.store.jobs() if job not in self._unchecked)
+            doubted = [(job, each) for job in jobs for each in self.store.doubted(job)]
             waits = {each: waits.get(each, (least, least)) for each in doubted}
             for (job, checkpoint), (pause, left) in waits.items():
                 if left > least:

@@ -96,6 +96,7 @@ class Holding(Message, frozen=True):
     largest: int = 0  # the disk that one of them would take alone
     recall: str | None = None  # the latest `Ask.recall` that it has obeyed
     parked: Parked | None = None
+    is_checking: bool = False  # it has more copies from an earlier run, which it has yet to verify
 
 
 class Vitals(Message, frozen=True):

@@ -24,7 +24,7 @@ SAVES_SHARE_OF_WRITES = 0.5  # of what an owner allows; the rest is for the jobs
 
 
 def is_empty(holding: Holding) -> bool:
-    return not (holding.instance or holding.copies or holding.in_memory)
+    return not (holding.instance or holding.copies or holding.in_memory or holding.is_checking)
 
 
 def left_of(room: Room, taken: Collection[Resources]) -> Room:
@@ -254,7 +254,12 @@ class Host:
 
     def has_told_of(self, job: JobId) -> bool:
         """Whether what is missing from its holding is really missing."""
-        return self.in_touch and (self.local or job in self.holdings)
+        return self.in_touch and (self.local or job in self.holdings) and not self.is_checking(job)
+
+    def is_checking(self, job: JobId) -> bool:
+        """Since it has just started, it may soon list more copies."""
+        holding = self.holdings.get(job)
+        return holding is not None and holding.is_checking
 
 
 class Fleet:

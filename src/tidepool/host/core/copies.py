@@ -27,6 +27,7 @@ class Copies:
         self.transfers: dict[str, Transfer] = {}
         self.verified_at = inf  # of the copy that was verified longest ago, or earlier
         self.added_at = -inf
+        self.unchecked: int | None = None  # the disk that an earlier run's take, until they are verified
         self.base: Checkpoint | None = None
         self._persisting: set[Checkpoint] = set()
         self.host = host
@@ -116,8 +117,9 @@ class Copies:
         stored = 0
         for copy in self.kept.values():
             stored += copy.added if stored else copy.size
+        stored = max(stored, self.unchecked or 0)
         arriving = sum(order.size for order in self._arrivals() if not order.in_memory)
-        if self.base and len(self.kept) == 1 and not self.transfers:
+        if self.base and len(self.kept) == 1 and not (self.transfers or self.unchecked):
             return DiskUse(evictable=stored)
         return DiskUse(kept=stored, arriving=arriving)
 

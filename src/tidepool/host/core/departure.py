@@ -17,14 +17,14 @@ LONGEST_STAY_SECONDS = 1200.0  # in an erased lab. systemd forces a reboot after
 ANSWER_SECONDS = 1.0  # for its controller to ask something of it
 
 _AWAY_SECONDS = {Going.RESTART: 15.0, Going.REBOOT: 180.0}
-_VERIFY_RATE = 200e6  # bytes a second, of the copies that a starting agent reads
+VERIFY_RATE = 200e6  # bytes a second, of the copies that a starting agent reads
 
 
 class Departure:
     def __init__(self, going: Going, stored: int, now: float) -> None:
-        """`stored` is what its disk will hold."""
+        """`stored` is what its jobs will take of its disk."""
         self.going = going
-        self.back_in = _AWAY_SECONDS[going] + stored / _VERIFY_RATE if going in _AWAY_SECONDS else 0.0
+        self.back_in = _AWAY_SECONDS[going] + stored / VERIFY_RATE if going in _AWAY_SECONDS else 0.0
         self._began = self._stepped_at = now
         self._steps: set[tuple[JobId, type]] = set()
         self._asked_until = -inf

@@ -168,6 +168,18 @@ class Unparked(Struct, frozen=True):
     checkpoint: Checkpoint
 
 
+class Checking(Struct, frozen=True):
+    """The store has copies of the job from an earlier run, which take so much, and `Checked` will follow."""
+
+    job: JobId
+    size: int
+
+
+class Checked(Struct, frozen=True):
+    job: JobId
+    copies: tuple[Copy, ...]  # the good ones, oldest first
+
+
 class CopyDamaged(Struct, frozen=True):
     """It failed verification and has been set aside, or was a draft that had to give up its memory."""
 
@@ -275,7 +287,16 @@ Progress: TypeAlias = (
     | ResultsRefused
 )
 JobEvent: TypeAlias = (
-    Order | Progress | TransferEnded | CopyDamaged | MemoryPinned | Persisted | Parked | Unparked
+    Order
+    | Progress
+    | TransferEnded
+    | CopyDamaged
+    | MemoryPinned
+    | Persisted
+    | Parked
+    | Unparked
+    | Checking
+    | Checked
 )
 Event: TypeAlias = (
     JobEvent

@@ -26,7 +26,11 @@ class Share:
 
     @property
     def is_empty(self) -> bool:
-        return not (self.instance or self.copies.kept or self.copies.transfers)
+        return not (self.instance or self.copies.kept or self.copies.transfers or self.is_checking)
+
+    @property
+    def is_checking(self) -> bool:
+        return self.copies.unchecked is not None
 
     @property
     def own_record(self) -> JobRecord | None:

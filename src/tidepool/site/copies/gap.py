@@ -82,6 +82,8 @@ class Gap:
 
 def _is_missing(job: Job, copy: Wanted) -> bool:
     has = copy.host.can_send if copy.role is Role.DRAFT else copy.host.has_copy
+    if copy.checkpoint == job.record.checkpoint and copy.host.is_checking(job.id):
+        return False
     return copy.medium is not Medium.NONE and copy.host.in_touch and not has(job.id, copy.checkpoint)
 
 

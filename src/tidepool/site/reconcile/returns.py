@@ -22,6 +22,7 @@ from tidepool.site.state import CampusState
 
 STAY_SECONDS = 10.0  # at a time
 QUICK_SAVE_SECONDS = 20.0  # by which a save elsewhere may put off a host's return
+LONGEST_CHECK_SECONDS = 300.0  # for which a host that may have the draft is awaited, once it is back
 RESTORE_SECONDS = 60.0  # what going elsewhere is taken to cost, with the copies that it makes necessary
 
 
@@ -117,8 +118,13 @@ class Returns:
             return None if self._is_quicker_elsewhere(job, runner, parked) else runner
         if record.draft is None or any(not host.back_in for host in state.sources(job, record.draft)):
             return None
-        peers = (host for host in state.present.get(job.id, ()) if host.can_send(job.id, record.draft))
-        return next((host for host in peers if host is not runner and detector.is_due_back(host)), None)
+        for host in state.present.get(job.id, ()):
+            if host.in_touch and host.is_checking(job.id):
+                if not state.clock.reached(host.since + LONGEST_CHECK_SECONDS):
+                    return host
+            elif host is not runner and host.can_send(job.id, record.draft) and detector.is_due_back(host):
+                return host
+        return None
 
     def _is_quicker_elsewhere(self, job: Job, runner: Host, parked: Parked | None) -> bool:
         """Only hosts that have stayed count. If one is back already, the runner soon will be."""
