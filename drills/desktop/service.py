@@ -63,9 +63,9 @@ def guards() -> None:
     say("An ordinary user's agent ran the job only once its lab was allowed such hosts.")
 
 
-def add_hosts(admin: str) -> dict[str, str]:
-    """Two, in labs of their own. Returns every host's unit."""
-    units = {"desk": "tidepool-host"}
+def snapshots() -> None:
+    """A snapshot goes from one service to another, when that is killed and when it is stopped."""
+    admin, units = f"cd /srv; {deploy()}", {"desk": "tidepool-host"}
     unit = Path("/etc/systemd/system/tidepool-host.service").read_text()
     for number in (2, 3):
         name, token = f"host{number}", sh(f"{admin} token host --lab lab{number} --campus north")
@@ -74,13 +74,6 @@ def add_hosts(admin: str) -> dict[str, str]:
         write(f"/etc/systemd/system/{units[name]}.service", unit.replace("tidepool/host", f"tidepool/{name}"))
         sh(f"chown -R tidepool: {HOME}/{name}; systemctl start {units[name]}")
     until(lambda: sh(f"{admin} hosts --json").count('"ready"') == 3)
-    return units
-
-
-def snapshots() -> None:
-    """A snapshot goes from one service to another, when that is killed and when it is stopped."""
-    admin = f"cd /srv; {deploy()}"
-    units = add_hosts(admin)
     assert sh(f"{admin} hosts --json").count('"snapshots"') == 3, sh("journalctl -u tidepool-host -o cat")
 
     write("/srv/chain.py", CHAIN.replace("STEPS", "300").replace("PAUSE", "0.4"))

@@ -46,14 +46,14 @@ def write(path: str, text: str) -> None:
     Path(path).write_text(text)
 
 
-def deploy(host_flags: str = "") -> str:
+def deploy() -> str:
     """By the commands of docs/deploy.md. Returns the administrator's command."""
     admin = ADMIN
     sh(f"tidepool init {HOME}/broker --listen 127.0.0.1:7700 --campus north --name broker --service")
     until(lambda: sh(f"{admin} pool", check=False))
     site, host = (sh(f"{admin} token {role} --campus north") for role in ("site", "host --lab one"))
     sh(f"tidepool site join {HOME}/site {site} --listen 127.0.0.1:7710 --name site --service")
-    sh(f"tidepool host join {HOST} {host} --name desk --always --service {host_flags}")
+    sh(f"tidepool host join {HOST} {host} --name desk --always --service")
     until(lambda: "ready" in sh(f"{admin} hosts"))
     say("A broker, a controller and a host run as services.")
     return admin
