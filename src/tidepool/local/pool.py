@@ -32,7 +32,7 @@ from tidepool.node.folder import Layout
 PLAN_FILE = "pool.json"
 STALL_SECONDS = 90.0  # how long to wait when no further node becomes ready
 _GRACE_SECONDS = 10.0
-_REBOOT_GRACE_SECONDS = 630.0  # as long as systemd gives an agent that keeps asking
+_REBOOT_GRACE_SECONDS = 1230.0  # as long as systemd gives an agent that keeps asking
 
 
 class NodeView(msgspec.Struct, frozen=True):

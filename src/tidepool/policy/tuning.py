@@ -90,12 +90,8 @@ class Tuning(Struct, frozen=True, forbid_unknown_fields=True):
     eviction_loss_seconds: float = 100.0  # a host that would drop other jobs' drafts
     remote_loss_seconds: float = 400.0  # another campus
     closing_loss_seconds: float = 800.0  # a lab that is about to close
-    erased_loss_seconds: float = (
-        0.0  # a lab whose disks are emptied at each boot, so that its jobs must leave
-    )
-    erased_seconds_a_gigabyte: float = 0.0  # more, for the memory that the job asks for
-    far_drafts: bool = False
-    erased_copy_seconds: float = 0.0  # such a lab, for a copy
+    erased_seconds_a_gigabyte: float = 1500.0  # that the job asks for, in a lab that it must leave at a boot
+    erased_copy_seconds: float = 300.0  # such a lab, for a copy
     write_back_loss_seconds: float = 1000.0  # a host without the memory for a directory that changes fast
     last_core_loss_seconds: float = 450.0  # a host with no core to spare, whose jobs pay for its agent's CPU
     class_share: float = 0.6  # of a lab's hosts, that a class takes

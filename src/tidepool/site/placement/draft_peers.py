@@ -43,8 +43,6 @@ def far_neighbours(state: CampusState, job: Job, runner: Host) -> list[Host]:
         return lab.link.inward.pressure_at(1.0) + (relay.link.pressure if relay else 0.0)
 
     labs = [lab for lab in state.fleet.home_labs if place_of(state, lab, runner) is Place.HOME]
-    if runner.lab.is_frail and state.tuning.far_drafts:
-        labs = [lab for lab in labs if not lab.is_frail]
     last = job.save.neighbour
     found = [last] if last and will_do(last) else []
     for lab in sorted(labs, key=pressure):
@@ -55,8 +53,6 @@ def far_neighbours(state: CampusState, job: Job, runner: Host) -> list[Host]:
 
 def has_near_neighbours(state: CampusState, job: Job, runner: Host) -> bool:
     """One behind a relay does not count: that costs as many links as another lab does, and is less safe."""
-    if runner.lab.is_frail and state.tuning.far_drafts:
-        return False
     if runner.address is None and runner.lab in state.reach.walled:
         return False
     other = next((host for host in runner.lab.hosts if host is not runner and host.in_touch), None)
