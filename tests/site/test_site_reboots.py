@@ -10,12 +10,13 @@ from tidepool.host.core.events import Going
 from tidepool.model.fleet import CampusPlan, LabPlan
 
 HEAVY = replace(LONG, size=32 * MIB, delta_size=32 * MIB)
+AS_GOOD = {"erased_seconds_a_gigabyte": 0.0, "erased_copy_seconds": 0.0}  # so that erased labs are used
 
 
 def new_pool(erased=""):
     labs = tuple(LabPlan(f"north-{letter}", erased=True) for letter in erased)
     plans = (CampusPlan("north", daily_writes=100 * MIB, labs=labs),)
-    return Pool(grid("north", 4, 2), plans, imitates_snapshots=True)
+    return Pool(grid("north", 4, 2), plans, imitates_snapshots=True, **AS_GOOD)
 
 
 def with_an_old_save(pool, **options):
@@ -136,7 +137,7 @@ def test_no_job_has_both_copies_in_erased_labs_unless_the_pool_has_no_others():
 
 def test_jobs_and_copies_leave_an_erased_lab_before_a_declared_restart():
     plan = CampusPlan("north", labs=(LabPlan("north-a", erased=True),), restarts_at=500)
-    pool = Pool(grid("north", 4, 2), (plan,), evacuate_seconds=200.0)
+    pool = Pool(grid("north", 4, 2), (plan,), evacuate_seconds=200.0, **AS_GOOD)
     jobs = [pool.saved_job(checkpoint_every=60.0) for _ in range(3)]
 
     def labs():
