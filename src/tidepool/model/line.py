@@ -100,6 +100,7 @@ def as_if_saved(record: JobRecord, draft: Proposal) -> JobRecord:
         draft.ran_seconds,
         cost=draft.cost,
         platform=draft.platform,
+        limits=draft.limits,
     )
     use = draft.use.joined(record.use) if draft.use else record.use
     return replace(record, saved=saved, output=draft.output, use=use)
