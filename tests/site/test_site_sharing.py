@@ -57,6 +57,24 @@ def test_it_shares_cores_and_then_moves_to_a_free_slot_ahead_of_the_queue():
     pool.finish(job, *others, queued)
 
 
+def test_it_leaves_shared_cores_for_idle_ones_beside_memory_that_is_promised():
+    narrow = [
+        Desktop(f"h{n}", "north", f"lab{n}", 1, 20 * GIB, slot_memory=2 * GIB, jobs_a_core=2)
+        for n in range(4)
+    ]
+    wide = Desktop("wide", "north", "lab4", 2, 20 * GIB, ("wide",), slot_memory=GIB, jobs_a_core=1)
+    pool = Pool((*narrow, wide), imitates_snapshots=True)
+    pool.saved_job(SMALL, memory=1536 * MIB, labels=("wide",))
+    brief = pool.saved_job(SMALL, memory=512 * MIB, labels=("wide",))
+    *others, job = (pool.saved_job(SMALL, memory=GIB) for _ in narrow)
+    pool.runner(job).kill()
+    pool.until(lambda: pool.status(job).core_share and pool.status(job).epoch > 1)
+    assert pool.status(job).host != "wide"
+    pool.call(lambda core: core.control.cancel("ada", brief))
+    pool.until(lambda: pool.status(job).host == "wide" and not pool.status(job).core_share, 60)
+    pool.finish(job, *others)
+
+
 def test_no_host_of_an_earlier_release_is_asked_to_share():
     pool, job, *_ = full_pool(jobs_a_core=0)
     pool.run(60)

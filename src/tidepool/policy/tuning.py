@@ -102,6 +102,7 @@ class Tuning(Struct, frozen=True, forbid_unknown_fields=True):
     shared_memory_loss_seconds: float = 10.0
     shared_cores_loss_seconds: float = 60.0
     most_jobs_slowed: float = 1.01  # by one that comes to share cores, in whole jobs' speed
+    capture_share: float = 1.0  # of a shared host's largest capture, for which memory must be left
     longest_sharing_loss_seconds: float = 3000.0  # that beats having no slot in sight. With 0, none shares.
     usual_size: int = 3 << 30  # of a job that has not yet been captured
     usual_delta: int = 400 << 20

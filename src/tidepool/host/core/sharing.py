@@ -18,19 +18,17 @@ class Sharing:
     def __init__(self, capacity: Capacity) -> None:
         self.core_share = 1.0  # of the cores that they asked for, that its running jobs get
         self._capacity = capacity
-        self._is_shared = False
 
     def review(self, now: float) -> list[JobId]:
         """Returns the jobs whose instances it has changed."""
         free = self._capacity.room().free
-        was_shared, self._is_shared = self._is_shared, free.memory < 0 or free.cores < 0
-        if not (was_shared or self._is_shared):
+        if free.memory >= 0 and free.cores >= 0 and self.core_share == 1:
             return []
         latest_first = list(self._capacity.instances.values())[::-1]
         lacking = -free.memory - self._capacity.unused_memory
-        return _give_back(latest_first, lacking, now) or self._divide(latest_first, -free.memory, now)
+        return _give_back(latest_first, lacking, now) or self._share_cores(latest_first, now)
 
-    def _divide(self, latest_first: list[Instance], overpromised: int, now: float) -> list[JobId]:
+    def _share_cores(self, latest_first: list[Instance], now: float) -> list[JobId]:
         working = [
             each for each in latest_first if each.run.phase is Phase.RUNNING and not each.stays_stopped
         ]
@@ -38,9 +36,8 @@ class Sharing:
         self.core_share = lent / max(wanted, lent)
         changed = []
         for each in working:
-            allotment = each.allotment
-            is_extra = wanted > lent or (overpromised > 0 and allotment.is_guest)
-            wanted, overpromised = wanted - allotment.needs.cores, overpromised - allotment.memory_bytes
+            is_extra, allotment = wanted > lent, each.allotment
+            wanted -= allotment.needs.cores
             if (self.core_share, is_extra) != (allotment.slowdown.share, allotment.is_extra):
                 allotment.slowdown.set_share(self.core_share, now)
                 allotment.is_extra = is_extra

@@ -4,7 +4,7 @@ from collections.abc import Callable, Iterator, Sequence
 from itertools import chain, islice, takewhile
 from math import inf
 
-from tidepool.model.sharing import fits_by_sharing, unused_memory
+from tidepool.model.sharing import fits_by_sharing, peak_memory, unused_memory
 from tidepool.site.fleet import Host, Lab
 from tidepool.site.job import Job, RunPhase
 from tidepool.site.placement.disk import (
@@ -55,11 +55,12 @@ class SharedPlacement:
         if not (host.takes_more and host.offer):
             return False
         unused = own + host.unused_memory + sum(host.booked_unused.values())
-        unused = max(unused - host.offer.total.memory // SLACK_SHARE, 0)
+        capture = self._state.tuning.capture_share * max([peak_memory(job.record), *host.captures.values()])
+        unused = max(unused - max(host.offer.total.memory // SLACK_SHARE, int(capture)), 0)
         unused *= not job.run.needs_all_its_memory
         if not fits_by_sharing(job.record.needs, job.spec, host.offer, host.unbooked, unused):
             return False
-        return _jobs_slowed(job, host) <= self._state.tuning.most_jobs_slowed
+        return _jobs_slowed(job, host) <= (0 if job.run.seeks_cores else self._state.tuning.most_jobs_slowed)
 
     def _suits(self, job: Job, host: Host, holders: Sequence[Host], barred: Callable[[Host], bool]) -> bool:
         state = self._state

@@ -85,7 +85,7 @@ class Candidates:
         self, job: Job, holders: list[Host], patience: float, no_better: Callable[[Host], bool]
     ) -> bool:
         """As `begin`, for a job whose checkpoint is yet to be made."""
-        job.run.move_target = self._pick(job, holders, patience, no_better)
+        job.run.move_target = self._pick(job, holders, patience, no_better, may_share=True)
         if job.run.move_target:
             self._book_slot(job, job.run.move_target, holders)
         return job.run.move_target is not None
@@ -242,8 +242,8 @@ class Candidates:
         return slot
 
     def _is_displaced(self, job: Job) -> bool:
-        """As against one that moves, is retried or was released."""
-        return job.has_lost_its_host and not (job.run.move_after is not None and job.record.runner)
+        """As against one that is retried or was released, or moves from cores of its own."""
+        return job.run.seeks_cores if job.run.is_moving else job.has_lost_its_host
 
     def _book(self, job: Job, host: Host, holders: list[Host]) -> None:
         may_share = host.local and self._is_displaced(job) and bool(host.offer and host.offer.jobs_a_core)

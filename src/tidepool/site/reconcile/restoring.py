@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from tidepool.model.host_messages import InstanceReport
 from tidepool.model.job import Checkpoint, JobState
-from tidepool.model.reasons import Reason
+from tidepool.model.reasons import LEFT_SHARED_HOST, Reason
 from tidepool.model.site_messages import Claim, HandBack, Hold
 from tidepool.site.copies.save import Capture
 from tidepool.site.fleet import Host
@@ -54,6 +54,7 @@ class Restoring:
         """Returns the move if it can go ahead. A slot is booked first, or a new job would take it."""
         state, run, saved = self._state, job.run, job.record.checkpoint
         run.least_disk = move.least_disk if move else 0
+        run.is_moving, run.seeks_cores = move is not None, move is not None and move.why == LEFT_SHARED_HOST
         if run.move_target and not (
             move and run.move_target.takes_more and not move.no_better(run.move_target)
         ):

@@ -75,6 +75,7 @@ class Running:
                 self._run(job, placement, runner, instance)
             return
         job.run.move_after = job.run.leaves_for = None
+        job.run.is_moving = job.run.seeks_cores = False
         if not asked and self._resumes_from_draft(job, runner, ending):
             return
         if not (ending and ending.outcome.is_success) and rescue(self._state, self._keeper, job, runner):
@@ -121,7 +122,7 @@ class Running:
         may_move = saved and is_at_work and (job.run.leaves_for or job.run.candidate or not is_unsaved)
         move = None
         if may_move and not is_stopping:
-            move = wanted_move(job, runner, state) or move_from_shared_host(job, runner, instance, state)
+            move = wanted_move(job, runner, state) or move_from_shared_host(job, instance, state)
         if is_at_work and not is_stopping:
             move = move_from_small_host(job, runner, instance, state) or move
         move = move_from_cut_off(job, runner, has_ended, state) or move
