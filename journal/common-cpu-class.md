@@ -54,10 +54,11 @@ Simulated lost time, on Monday from 10:00 to 15:00 after three hours of warm-up,
 | Lost % (room), by seed | Classes apart | One class |
 |---|---|---|
 | The twin, with the first form of shared hosts; seeds 11 to 13 | 19.1 (8.4); 23.8 (9.9); 7.5 (2.8) | 15.4 (1.3); 21.2 (5.5); 6.1 (0.4) |
-| The twin without that; seed 11 | 20.5 (8.8) | Not run |
+| The twin without that; seed 11 | 20.5 (8.8) | 14.3 (0.9) |
 | The server at full size, with five classes; seed 11 | 6.6 (3.6) | 4.4 (1.0) |
 
-So one class gains 1.4 to 3.8 points in those hours, or 2.6 on average. We had guessed that shared hosts would take most of it, and they did not.
+So one class gains 1.4 to 3.8 points in those hours, or 2.6 on average. We had guessed that shared hosts would take most of it. On seed 11 they took 2.4 of 6.2.
+Nested classes, where one can resume the other's snapshots, have no figure: that run did not end in time.
 Redone work rose by 0.2 to 3.5 points with one class. These runs do not yet save a job at a reclaim, so with that the gain may be larger.
 
 **With the cost charged** (calculated): the timetable fills 45 of the week's 168 hours, so the gain is about 0.7 points. A masked job of matrix products on a host with AVX-512 loses 38% of its time, all week.
