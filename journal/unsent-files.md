@@ -137,11 +137,40 @@ A wrong guess: that only a rule looks for programs. With `conda` in home's `/usr
 A folder that cannot be listed, and that holds the rule's files further down, cannot be a wire, since the job must pass through it. Nothing at home knows its other names. Only a watch on each system call could tell, and [those were turned down](#outside-the-project). Refusing would stop everyone whose `/home` has the mode 711.
 Snakemake 9.27 with `cluster-generic` and `--shared-fs-usage none` does the same: a rule that read a neighbour's file below such a folder wrote `own` at home, and succeeded with `default` on a node. Snakemake itself refuses an input that lies directly in such a folder, and the plugin refuses a link to one.
 
+## Mounts in place of links
+
+A link and a decoy are not what home has. `ls -A` showed the decoy, and `lstat`, `find DIR`, `du DIR` and `cp -r DIR` saw a link and succeeded. Both are gone, with the shared wires and the 256-byte names.
+
+| Option | Verdict |
+|---|---|
+| Fail any listing of a folder that has wires | Not built. `du DIR` would still be wrong, and Python lists its own folder. |
+| A real empty folder, watched by its access time | A look for a name in it stamps nothing. |
+| An empty mount, marked with `umount2(MNT_EXPIRE)` | Chosen. Any walk that ends in it clears the mark, and a listing of its parent is right. |
+
+A second call unmounts a wire that still has its mark, so the host checks only while the job is still: at each snapshot, and at the end. A brief child of the agent does it in the sandbox's namespace, so process 1 keeps no capability.
+Each is bound from one devpts, which `df` passes over. The folder beneath is known by its time, as a placeholder is, so it follows renames and restores. Scratch's loose files are now all placeholders, which cost less than mounts.
+
+The host's own searches leave wires out, and are never forgiven afterwards: a dump that fails lets the job go on at once, and its looks would be forgiven too. That took changes to the walk for identities, the engine's search for watched files, and a restored job's listings, which looked at each name.
+
+A wrong guess: that only a look clears the mark. One snapshot in 96 failed a job that had done nothing. If any mount on the machine changes just as the check's own walk arrives, the kernel drops its reference, which clears the mark, and walks again. That second walk also clears the mark of a mount that it only passes. So the check goes by way of one, and a doubt loses the instance rather than failing the job ([9503](bugs/9503-mounts-spoil-a-check.md)). An agent's checks take turns.
+
+| Real, on a machine at a load of 38 with many sandboxes | Untouched wires | In doubt | Taken for a look | Looks missed |
+|---|---|---|---|---|
+| One check at a time | 18,816 | 3 | 0 | 0 of 384 |
+| Three at once | 34,545 | 67 | 0 | 0 of 705 |
+
+| Wires, once each on that machine | 0 | 1 | 100 | 1,000 | 10,000 |
+|---|---|---|---|---|---|
+| A start | 0.26 s | 0.16 s | 0.15 s | 0.36 s | 2.1 s |
+| A snapshot | 0.16 s | 0.13 s | 0.20 s | 0.71 s | 18 s |
+
+An empty project there had 84. Past 10,000, a rule is refused. Threads might shorten the check, if its time is the kernel's wait after each unmount, but they would spoil each other's walks.
+
 ## Left
 
-- A wire fails a job that only tests for its folder, or that looks there for a name which home lacks too. Past 100 names in a folder, its folders share one wire, and the message has `*`.
+- A wire fails a job that only tests for its folder, runs `ls -l` beside it, or looks there for a name which home lacks too. The failure waits for the next snapshot.
 - A rule fails if it appends to a file that home has in scratch, or writes through a wire there. It cannot remove a folder of scratch in which it names one of home's files, as that is a mount.
-- A job learns the names in scratch, in the folders above its files, and in each folder of `/`. A plain listing there shows links for folders, and the decoy.
+- A job learns the names in scratch, in the folders above its files, and in each folder of `/`.
 - `tidepool ls` starts at `/`. If a project lies in a scratch folder, it shows nothing else of that folder.
 - An absolute link among the outputs comes home as a relative one to the same file.
 - A snapshot finds a file that the job watches with inotify only in the project's mount or in scratch. For any other it is declined.

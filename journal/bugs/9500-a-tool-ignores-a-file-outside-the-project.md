@@ -1,6 +1,6 @@
 # 9500: a tool in a Snakemake job goes on without a file outside the project
 
-State: fixed, but for listings. Found by independent testing of connectors. 0.5.1 has it.
+State: fixed. Found by independent testing of connectors. 0.5.1 has it.
 
 **Cause.** Only the project's files, and paths that a rule names, had placeholders. A path that came from a sample sheet, or a search upwards as `git` makes, found nothing, and that left no event. A tool that passes over a missing file succeeded with another answer.
 
@@ -12,4 +12,4 @@ State: fixed, but for listings. Found by independent testing of connectors. 0.5.
 
 **Tests.** `test_nor_without_a_file_outside_the_project`, the test after it, and those of `tests/snapshot/test_unsent_files.py` that use `wired`.
 
-**Open.** In a folder with wires, `ls -A`, `scandir` and `lstat` show the decoy and links, and the job succeeds. That was 3 of 20 new rules; 6 were right and 11 failed aloud. An expected failure shows it.
+**Third fix.** A wire was a link beside a decoy, and `ls -A`, `scandir` and `lstat` showed both, in 3 of 20 new rules. It is now [an empty mount](../unsent-files.md#mounts-in-place-of-links). `test_a_listing_above_the_project_is_homes` shows it.

@@ -2,6 +2,8 @@
 
 import os
 import stat
+import subprocess
+import sys
 from functools import wraps
 from pathlib import Path
 
@@ -235,6 +237,48 @@ async def test_an_image_keeps_its_own_names_among_the_tripwires(wired, tmp_path)
     image = {"launch": {"container": root.parent}, "container": Bundle("0" * 64, 0)}
     for look, code in (("ls /opt/tool", 0), ("ls /mnt/refs; true", 1), ("ls /usr/db/; true", 1)):
         assert (await (await wired(look, wires=wires, **image)).finish()).outcome.exit_code == code
+
+
+RACE = """
+import os, time
+from tidepool.drivers.sandbox.init import wires
+wires.libc.mount(b"", b"/run", b"tmpfs", 0, None)
+os.mkdir(wires.SOURCE), os.mkdir(path := b"/run/wire")
+end, turn = time.monotonic() + 1, 0
+while time.monotonic() < end:
+    wires._make_source(), wires._arm(path)
+    looks = (turn := turn + 1) % 10 == 0 and os.path.exists(path)
+    try:
+        print("right" if wires._was_used(path) == looks else "wrong")
+    except OSError:
+        print("doubt")
+    wires.libc.umount2(path, 2), wires.libc.umount2(wires.SOURCE.encode(), 2)
+"""
+
+
+# What the kernel does to both marks when it loses that race.
+ALWAYS = """
+import os
+from tidepool.drivers.sandbox.init import wires
+expires = wires._expires
+wires._expires = lambda at: (b".." in at and os.lstat(at) and os.lstat(wires.SOURCE), expires(at))[1]
+"""
+
+
+def raced(script):
+    command = ["unshare", "-Urm", sys.executable, "-c", script]
+    racers = [subprocess.Popen(command, stdout=subprocess.PIPE, text=True) for _ in range(3)]
+    return {word for each in racers for word in each.communicate()[0].split()}
+
+
+def test_other_programs_mounts_make_no_check_wrong():
+    assert raced(RACE) - {"doubt"} == {"right"}
+    assert raced(ALWAYS + RACE) == {"doubt"}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="9503: the check's own walk clears a mark")
+def test_other_programs_mounts_spoil_no_check():
+    assert "doubt" not in raced(ALWAYS + RACE)
 
 
 async def test_its_owner_can_see_into_each_of_its_folders(start):
