@@ -29,6 +29,9 @@ from drills.chaos.trial import Result, run_seed
 @click.option("--ill-timed", is_flag=True, help="Also hold up orders, and stop jobs in outages and moves.")
 @click.option("--reboots", is_flag=True, help="Also reboot hosts in good order, some in erased labs.")
 @click.option("--sharing", is_flag=True, help="Displaced jobs share hosts, and jobs grow in memory.")
+@click.option(
+    "--cut-offs", is_flag=True, help="Also cut campuses off from the brokers, and take their hosts."
+)
 def main(
     seeds: str,
     jobs: int,
@@ -46,6 +49,7 @@ def main(
     ill_timed: bool,
     reboots: bool,
     sharing: bool,
+    cut_offs: bool,
 ) -> None:
     """Run the product's cores under seeded faults. Exits 1 if any seed breaks a promise."""
     if not (bounds := re.fullmatch(r"(\d+)(?:-(\d+))?", seeds)) or int(bounds[2] or bounds[1]) < int(
@@ -68,6 +72,7 @@ def main(
         ill_timed=ill_timed,
         reboots=reboots,
         sharing=sharing,
+        cut_offs=cut_offs,
     )
     if trace:
         results = [_report(run(seed, click.echo)) for seed in chosen]

@@ -77,12 +77,22 @@ class Agent(Shell):
             self.world.oracle.ordered(self.machine, order)
         if isinstance(order, News):
             self.witness(order.stamp)
+            if order.ahead:
+                self.world.oracle.told_ahead(order.ahead.record)
+            for worker in self._workers_of(order.job):
+                worker.hear_news(is_alone=order.is_alone)
         if isinstance(order, Prepare) and order.stock_seconds:
             self.process.spawn(self._stock, order)
         elif isinstance(order, Export):
             self._exports.obey(order)
         elif not isinstance(order, ShareInputs | SetResultRate | AskTail | Inspect):
             self.tell(order)
+        if isinstance(order, News) and not order.is_alone and (epoch := self.core.epoch_of(order.job)):
+            for worker in self._workers_of(order.job):
+                worker.hand_in_output(epoch)
+
+    def _workers_of(self, job: str) -> list[Worker]:
+        return [worker for worker in self.workers.values() if worker.run.job == job]
 
     def tell(self, event: events.Event) -> None:
         self.core.paused_seconds = self.process.slept_seconds

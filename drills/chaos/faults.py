@@ -222,6 +222,18 @@ class Faults:
             self._nodes,
         )
 
+    def cut_from_brokers(self, campus: str, seconds: float) -> None:
+        """With its controller. Sometimes the hosts, or only some of them, can still reach the rest."""
+        inside = [node for node in self._nodes if node.startswith(campus)]
+        share = self._random.choice((1.0, 1.0, 1.0, 0.7, 0.0))
+        cut = [node for node in inside if node not in self._world.machines or self._random.random() < share]
+        if not self._has_stopped:
+            self._block(cut, [node for node in self._nodes if node not in inside], seconds)
+
+    def strike(self, machine: Machine) -> None:
+        kinds = (self.kill_agent, self.power_off_host, self.power_off_lab, self.reclaim_host, self.pause_host)
+        self._strike(self._random.choice((*kinds, self.shut_down_host)), [machine.node])
+
     def split_at_random(self) -> None:
         self._split(self._nodes)
 
@@ -328,8 +340,8 @@ class Faults:
     def _split(self, nodes: list[str]) -> None:
         self._block(self._random.sample(nodes, self._random.randint(1, len(nodes) // 2)), nodes)
 
-    def _block(self, side: list[str], nodes: list[str]) -> None:
-        rest, seconds = [node for node in nodes if node not in side], self._duration()
+    def _block(self, side: list[str], nodes: list[str], seconds: float = 0.0) -> None:
+        rest, seconds = [node for node in nodes if node not in side], seconds or self._duration()
         way = self._random.choice(("both ways", "both ways", "outward", "inward"))
         self._say(f"a partition, {way}", side, f"for {seconds:.1f} s")
         paths: Counter[tuple[str, str]] = Counter()

@@ -30,6 +30,7 @@ class Link:
 
     def __init__(self, agent: Shell) -> None:
         self.visits: list[Visit] = []
+        self.serves_alone = False
         self.complaint = ""  # the last that needs a person
         self._agent = agent
         self._world = agent.world
@@ -42,13 +43,17 @@ class Link:
         self._ask_brokers_at = 0.0
         self.review()
 
+    @property
+    def is_connected(self) -> bool:
+        return self._serving is not None and not self._serving.is_silent
+
     def send(self, message: FromHost) -> None:
         for visit in self.visits:
             self._world.send(visit.end, message)
             visit.keep_up()
 
     def review(self, parting: TurnAway | None = None) -> None:
-        if self._serving and not self._serving.is_silent:
+        if self.is_connected and not self.serves_alone:
             if self._search:
                 self._search.cancelled, self._search = True, None
         elif self._search is None:
@@ -97,6 +102,8 @@ class Link:
             if (address := waiting.pop(0)) in tried:
                 continue
             tried.add(address)
+            if self.is_connected and address == self._latest:
+                continue
             if parting := await self._visit(address):
                 reached_any = True
                 if elsewhere := await self._heed(parting):
@@ -158,12 +165,18 @@ class Visit:
             self._link.part_with(self, message)
             self.end.close()
         elif isinstance(message, Welcome):
+            if message.is_alone and self._link.is_connected and not self.is_served:
+                self._link.part_with(self, TurnAway(""))
+                return self.end.close()
             if message.generation < agent.known.generation:
                 agent.world.note("a host refused an older generation", agent.machine.node)
                 return self.end.close()
             agent.known = replace(agent.known, generation=message.generation, controllers=message.controllers)
             agent.witness(message.stamp)
-            if not self.is_served:
+            self._link.serves_alone = message.is_alone
+            if self.is_served:
+                self._link.review()
+            else:
                 self.is_served, self._deadline = True, None
                 self._beat(self._beats)
                 self._link.settle_with(self)

@@ -23,6 +23,7 @@ from tidepool.model.fleet import HostState
 from tidepool.model.host_messages import News, Prepare, TurnAway, Welcome
 from tidepool.model.ids import JobId, submission_of
 from tidepool.model.job import FINAL_STATES, Cause, Checkpoint, JobRecord, JobState, Outcome, Placement
+from tidepool.model.line import LENT_EPOCHS
 from tidepool.model.platforms import Platform
 from tidepool.model.reasons import Reason
 from tidepool.model.site_messages import Assign, Directory, JobNews, ToCampus
@@ -68,6 +69,8 @@ class Oracle:
             set
         )  # hosts that the ledger has known to have it
         self._grants: dict[tuple[JobId, int], Placement] = {}
+        self._lent: defaultdict[JobId, set[int]] = defaultdict(set)  # the first of each block of epochs
+        self._named_ahead: set[Key] = set()  # as drafts, by a controller without a broker
         self._runners: set[tuple[JobId, int]] = set()
         self._answered: dict[tuple[JobId, int], int] = {}  # by epoch, since a stale runner goes on for a time
         self._started: set[tuple[JobId, int]] = set()
@@ -170,6 +173,26 @@ class Oracle:
         self._require(
             durable, "rule 9", f"a host was shown a record of {record.id} that is not in the ledger"
         )
+
+    def told_ahead(self, ahead: JobRecord) -> None:
+        """A controller without a broker may only add to the line, and only with epochs that it was lent."""
+        job = ahead.id
+        for placement in _line(ahead):
+            if (job, placement.epoch) not in self._grants:
+                is_lent = any(0 <= placement.epoch - first < LENT_EPOCHS for first in self._lent[job])
+                self._require(is_lent, "rule 9", f"{job} was given an epoch that no ledger has lent")
+                self._grants[job, placement.epoch] = placement
+                self._world.note("a trial was started without a broker")
+            is_once = self._grants[job, placement.epoch] == placement
+            self._require(is_once, "rule 7", f"an epoch of {job} was given twice")
+            if placement != ahead.runner and not self.ledger_went_back:
+                self._require_descent(ahead, placement)
+            self._note_answers(ahead, placement)
+        self._named_ahead.update((job, draft) for draft in ahead.drafts)
+
+    def _note_answers(self, record: JobRecord, placement: Placement) -> None:
+        key = record.id, placement.epoch
+        self._answered[key] = max(self._answered.get(key, 0), self._last_answered(record, placement))
 
     def ordered(self, machine: Hardware, order: Prepare) -> None:
         """A controller may go by what a host was. The host must then refuse, which `starting` sees to."""
@@ -323,7 +346,9 @@ class Oracle:
         if new.state in FINAL_STATES and new.id not in self._may_go:
             self._check_keeping(new)
         for placement in _line(new):
-            self._answered[new.id, placement.epoch] = self._last_answered(new, placement)
+            self._note_answers(new, placement)
+        if new.lent:
+            self._lent[new.id].add(new.lent.first)
         if not self.ledger_went_back:
             self._check_change(old, new)
 
@@ -498,15 +523,17 @@ class Oracle:
         in_turn = (
             draft == _drafts(old).get(placement) or draft.number == self._last_answered(old, placement) + 1
         )
-        require(in_turn, "P2", f"{job} skipped a draft")
+        is_later = draft.number > self._last_answered(old, placement)
+        require(in_turn or (is_later and (job, draft) in self._named_ahead), "P2", f"{job} skipped a draft")
         if placement != new.runner and draft not in old.drafts:
             self._world.note("a trial made a draft")
 
     def _check_grant(self, old: JobRecord, new: JobRecord, placement: Placement) -> None:
         job, run = new.id, self.runs[placement.ticket]
-        if (job, placement.epoch) not in self._grants:
+        if placement not in _line(old):
             require(placement.epoch > old.last_epoch, "rule 6", f"the epoch of {job} did not rise")
-            self._grants[job, placement.epoch] = placement
+            if self._grants.setdefault((job, placement.epoch), placement) is not placement:
+                self._world.note("the ledger took in a trial that it had not started")
         require(
             self._grants[job, placement.epoch] == placement, "rule 7", f"an epoch of {job} was given twice"
         )

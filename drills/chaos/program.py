@@ -7,7 +7,7 @@ from blake3 import blake3
 from msgspec import Struct
 
 from drills.chaos.layout import MIB, SLOT
-from tidepool.model.job import Outcome, Output
+from tidepool.model.job import Head, Outcome, Output
 from tidepool.model.platforms import Platform
 from tidepool.model.spec import Bundle, JobSpec
 
@@ -51,6 +51,7 @@ class State(Struct, frozen=True, omit_defaults=True):
     fate: Outcome | None
     size: int
     platform: Platform | None = None  # on which its processes ran, if it is a snapshot
+    carried: tuple[tuple[Head, Lines], ...] = ()  # segments that the vault lacked, each after that head
 
     @property
     def root(self) -> str:

@@ -10,6 +10,7 @@ from msgspec.structs import force_setattr
 
 from drills.chaos import audit, rollback
 from drills.chaos.crowd import WATCHED_SECONDS, Crowd, demanding_spec, with_late_closings
+from drills.chaos.cut_offs import cut_off_campuses
 from drills.chaos.damage import Damage, with_a_large_lab
 from drills.chaos.duties import SOON_SECONDS, Duties, could_have_ended
 from drills.chaos.faults import Faults
@@ -64,6 +65,7 @@ def run_seed(
     ill_timed: bool = False,
     reboots: bool = False,
     sharing: bool = False,
+    cut_offs: bool = False,
 ) -> Result:
     """Of every ten seeds, two fail only servers, and one brings back an old ledger.
 
@@ -78,6 +80,7 @@ def run_seed(
         layout = with_unlike_hosts(layout, random)
     if reboots:
         only_servers, layout = False, with_erased_labs(layout, random)
+    only_servers &= not cut_offs
     if sharing:
         layout = with_sharing_hosts(layout, random)
     if dear_writes:
@@ -108,6 +111,7 @@ def run_seed(
                 restricted=restricted,
                 ill_timed=ill_timed,
                 reboots=reboots,
+                cut_offs=cut_offs,
             )
     except Broken as broken:
         promise, how = broken.promise, str(broken)
@@ -127,6 +131,7 @@ def _run(
     restricted: bool,
     ill_timed: bool,
     reboots: bool,
+    cut_offs: bool,
 ) -> None:
     if mix is Crowd:
         users.new_spec = demanding_spec
@@ -145,6 +150,8 @@ def _run(
     users.begin(FAULT_SECONDS)
     if reboots:
         faults.plan(reboot_faults(world, faults, random), FAULT_SECONDS)
+    if cut_offs:
+        cut_off_campuses(world, faults, random, FAULT_SECONDS)
     faults.plan(kinds, FAULT_SECONDS)
     if old_ledger:
         world.clients.spawn(rollback.bring_back_old_ledger, world, random, FAULT_SECONDS)

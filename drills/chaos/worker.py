@@ -24,6 +24,7 @@ from tidepool.model.job import (
     Cause,
     Checkpoint,
     Ending,
+    Head,
     Outcome,
     Output,
     Proposal,
@@ -56,6 +57,10 @@ class Worker:
         self._receipts = list(order.draft.receipts if order.draft else ())
         self._is_uploading = self._is_prepared = self._is_due = self._is_up = self.is_halted = False
         self._stands = False  # for its last capture
+        self.may_carry = False
+        self._may_go_on_uploading: Reply[None] = Reply()
+        self._refusal: TidepoolError | None = None
+        self._carried: tuple[tuple[Head, Lines], ...] = ()  # they lead to `_uploaded`
         self._due_at = 0.0
         self._answer_seconds = 0.0  # the longest from being due to a capture
         self._answers_at_once = order.spec.snapshots and agent.world.layout.imitates_snapshots
@@ -178,7 +183,7 @@ class Worker:
             if not covers(state, self._order.record.output):
                 return self._fail(Cause.CANNOT_START, "its checkpoint does not go with the committed output")
             run.began_with = run.lines = state.lines
-            run.fate = state.fate
+            run.fate, self._carried = state.fate, state.carried if self._order.draft else ()
         elif files := self._order.spec.first_files:
             await self._agent.ask_vault(ReadInputs(agent.machine.desktop.name, run.job, files.digest).put_to)
             if self._order.spec.resume_end:  # which the oracle checked when the vault took it
@@ -250,6 +255,8 @@ class Worker:
             return self._capture_failed(order.number)
         while order.parks and self._is_uploading:
             await sleep(0.2)
+        if order.parks and self.may_carry:
+            await self._upload(order.epoch, lines, order.committed)
         if order.parks:
             self._is_uploading, unsent = True, lines[self._uploaded.stdout.length // LINE_BYTES :]
             output, receipts = (
@@ -259,7 +266,9 @@ class Worker:
         else:
             output, receipts = await self._upload(order.epoch, lines, order.committed)
         platform = (ANYWHERE if self._answers_at_once else None) if order.end else run.platform
-        state = State(lines, output, run.fate if order.end else None, run.program.size, platform)
+        state = State(
+            lines, output, run.fate if order.end else None, run.program.size, platform, self._carried
+        )
         checkpoint = Checkpoint(order.epoch, order.number, state.root)
         self._world.oracle.captured(run, checkpoint, state)
         delta_size = run.program.delta_size if order.base else state.size
@@ -274,6 +283,7 @@ class Worker:
             order.end,
             base=order.draft or order.base,
             platform=platform,
+            carries_output=bool(self._carried),
             limits=ProcessLimits(run.program.open_files) if run.program.open_files and run.platform else None,
             use=ResourceUse(run.memory) if run.memory else None,
         )
@@ -327,6 +337,10 @@ class Worker:
         has_run = run.origin or order.outcome.cause is not Cause.CANNOT_START  # or it has made no results
         await sleep(run.program.results_seconds if has_run else 0.0)
         await self._room(order.epoch)
+        while self._carried:
+            self.may_carry = False
+            await self._upload(order.epoch, run.lines, order.committed)
+        receipts = beyond(order.committed, self._receipts)
         results = SIGNER.results(run.job, Bundle(digest_of(run.lines), run.program.results_size))
         agent.tell(events.EndUploaded(*self._names, Ending(order.outcome, output, receipts, results)))
 
@@ -335,13 +349,48 @@ class Worker:
     ) -> tuple[Output, tuple[SegmentReceipt, ...]]:
         while self._is_uploading:
             await sleep(0.2)
-        if fresh := lines[self._uploaded.stdout.length // LINE_BYTES :]:
-            self._is_uploading = True
-            await self._room(epoch)
-            self._receipts.append(self._world.vault.append(self.run.job, self._uploaded.stdout, fresh))
-            self._uploaded, self._is_uploading = Output(self._receipts[-1].after), False
+        self._is_uploading, fresh = True, lines[self._uploaded.stdout.length // LINE_BYTES :]
+        if fresh or self._carried:
+            asking = self._agent.process.spawn(self._send, epoch, fresh)
+            self._tasks.append(asking)
+            while self._is_uploading and not self.may_carry:
+                self._may_go_on_uploading = Reply()
+                await self._may_go_on_uploading
+            if self._is_uploading and fresh:
+                self._world.note("a capture carried its output")
+                self._carried += ((self._uploaded.stdout, fresh),)
+                self._uploaded = Output(head_after(self._uploaded.stdout, fresh))
+            asking.cancelled = True
+        self._is_uploading = False
+        if self._refusal:
+            raise self._refusal
         self._receipts = [each for each in self._receipts if each.after.length > committed.stdout.length]
         return self._uploaded, tuple(self._receipts)
+
+    async def _send(self, epoch: int, fresh: Lines) -> None:
+        try:
+            await self._room(epoch)
+        except TidepoolError as error:
+            self._refusal = error
+        else:
+            for before, lines in [*self._carried, *[(self._uploaded.stdout, fresh)] * bool(fresh)]:
+                receipt = self._world.vault.append(self.run.job, before, lines)
+                self._receipts = sorted({*self._receipts, receipt}, key=lambda each: each.after.length)
+            self._carried, self._uploaded = (), Output(receipt.after)
+        self._is_uploading = False
+        self._may_go_on_uploading.give(None)
+
+    def hear_news(self, *, is_alone: bool) -> None:
+        self.may_carry = is_alone
+        self._may_go_on_uploading.give(None)
+
+    def hand_in_output(self, epoch: int) -> None:
+        async def hand_in() -> None:
+            receipts = (await self._upload(epoch, (), Output()))[1]
+            self._agent.tell(events.OutputVouched(*self._names, receipts))
+
+        if self._carried:
+            self._begin(hand_in)
 
     async def _room(self, epoch: int) -> int:
         """Leave to write to the vault, as what is left of the quota."""

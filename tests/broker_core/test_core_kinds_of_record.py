@@ -62,7 +62,7 @@ JOBS = {
     "id user needs time_limit failures exit_code results use footprint": (KEPT, WITH_ITS_JOB),
     "faults faults_until failed_starts failed_restores signal_after export": (KEPT, WITH_ITS_JOB),
     "priority": (KEPT, WITH_ITS_JOB),
-    "version epoch last_epoch": ("later ones are of the new era", "raised to the pool's floors"),
+    "version epoch last_epoch lent": ("later ones are of the new era", "raised to the pool's floors"),
     "state reason reason_code campus ran_seconds": ("it waits for a host, or is held", "likewise"),
     "runner trial trials lost_at draft drafted_at draft_proposal save_request": ("closed", "likewise"),
     "saved holders former_holders output gaps": ("a later signed save is taken back", WITH_ITS_JOB),
@@ -104,7 +104,7 @@ UPGRADE = {
         "failed_starts failed_restores signal_after export version epoch last_epoch state reason": AS_STORED,
         "reason_code campus ran_seconds runner trial lost_at draft drafted_at draft_proposal": AS_STORED,
         "save_request saved holders former_holders output gaps listed_in has_lost_end": AS_STORED,
-        "lost_reads_epoch salvaged_end twin_of ended_epoch outlived_epoch priority trials": AS_STORED,
+        "lost_reads_epoch salvaged_end twin_of ended_epoch outlived_epoch priority trials lent": AS_STORED,
     },
 }
 SALVAGE = {
@@ -126,7 +126,7 @@ SALVAGE = {
         "failed_restores signal_after export version epoch last_epoch reason reason_code": NOT_READ,
         "ran_seconds runner trial trials lost_at draft drafted_at draft_proposal save_request": NOT_READ,
         "former_holders gaps listed_in has_lost_end lost_reads_epoch salvaged_end": NOT_READ,
-        "twin_of ended_epoch outlived_epoch priority": NOT_READ,
+        "twin_of ended_epoch outlived_epoch priority lent": NOT_READ,
         "saved holders campus needs time_limit": "a later save is taken back",
         "state output": "a job that has ended is held, with all its output",
     },

@@ -172,6 +172,8 @@ class Agent:
     def obey(self, order: JobOrder) -> None:
         if isinstance(order, News):
             self._memory.witness(order.stamp)
+            for worker in self._workers_of(order.job):
+                worker.place.spool.let_carry(order.is_alone)
         if isinstance(order, News) and order.record is None:
             asked = self._inputs.latest_users()
             self._inputs.forget(order.job)
@@ -218,6 +220,9 @@ class Agent:
             raise CoreFailed(f"It could not handle {type(event).__name__}") from error
         if isinstance(event, News) and event.record:
             self.adapter.drop_outlived(event.job, event.record)
+            for worker in () if event.is_alone else self._workers_of(event.job):
+                if worker.place.spool.carried and (epoch := self._core.epoch_of(event.job)):
+                    worker.hand_in_output(epoch)
         if isinstance(event, News) and (event.record is None or event.record.state in FINAL_STATES):
             self.adapter.tidy(
                 event.job, is_settled=event.record.is_settled if event.record else not event.may_return

@@ -6,11 +6,20 @@ Reports and orders describe states, not steps, so any of them may be repeated or
 from enum import StrEnum
 from typing import Annotated, TypeAlias
 
-from msgspec import Meta, Struct, field
+from msgspec import Meta, Struct, field, msgpack
 
 from tidepool.model.fleet import Offer, Peer, Room
 from tidepool.model.ids import Address, Digest, HostName, JobId, RunId, Ticket
-from tidepool.model.job import Checkpoint, CommittedSave, Ending, JobRecord, Proposal, Stamp, Stream
+from tidepool.model.job import (
+    Checkpoint,
+    CommittedSave,
+    Ending,
+    JobRecord,
+    Proposal,
+    SegmentReceipt,
+    Stamp,
+    Stream,
+)
 from tidepool.model.live import Question
 from tidepool.model.spec import JobSpec, Origin, Resources
 
@@ -46,6 +55,17 @@ class Phase(StrEnum):
     ENDED = "ended"
 
 
+class Ahead(Struct, frozen=True, array_like=True):
+    """A job's record with what a controller has added to its line without a broker. See site/ahead.py."""
+
+    encoded: bytes
+    mac: str
+
+    @property
+    def record(self) -> JobRecord:
+        return msgpack.decode(self.encoded, type=JobRecord)
+
+
 class InstanceReport(Struct, frozen=True):
     ticket: Ticket
     phase: Phase
@@ -67,6 +87,7 @@ class InstanceReport(Struct, frozen=True):
     awaited: str = ""  # names the processes that have outlived its command
     grown: Resources | None = None  # what its host has raised its limits to, until its record has that
     stays_stopped: bool = False  # for its last save, at a limit or a reclaim
+    receipts: tuple[SegmentReceipt, ...] = ()  # for output that its drafts carried, once the vault has it
 
 
 class Parked(Struct, frozen=True):
@@ -97,6 +118,7 @@ class Holding(Message, frozen=True):
     recall: str | None = None  # the latest `Ask.recall` that it has obeyed
     parked: Parked | None = None
     is_checking: bool = False  # it has more copies from an earlier run, which it has yet to verify
+    ahead: Ahead | None = None  # the latest that it was told, until the ledger's record has caught up
 
 
 class Vitals(Message, frozen=True):
@@ -199,6 +221,7 @@ class Welcome(Message, frozen=True):
     deputy_within: float = DEPUTY_SPREAD_SECONDS  # over which the campus's hosts are to connect to it
     inside: dict[Address, Address] = {}  # where the campus's own servers listen, by what they advertise
     can_save: bool = False  # not if it or the leader is of 0.4.0, and would forget a snapshot's platform
+    is_alone: bool = False  # it has no broker, so the host goes on looking for a controller that has
 
 
 class Summons(Message, frozen=True):
@@ -223,6 +246,8 @@ class News(Message, frozen=True):
     is_surplus: bool = False  # the holders that it names have vouched, and this host's disk is wanted
     may_return: bool = False  # a broker that was given up may have its record: stop it, but keep its copies
     seen: tuple[RunId, int] | None = None  # with `is_surplus`: the `Holding` by which that was decided
+    ahead: Ahead | None = None  # it can start a trial and outlive a draft in memory, and nothing else
+    is_alone: bool = False  # the controller has no broker, so captures are not to wait for the vault
 
 
 class Prepare(Message, frozen=True):

@@ -93,6 +93,20 @@ def beyond(committed: Output, receipts: Iterable[SegmentReceipt]) -> tuple[Segme
     return tuple(each for each in receipts if each.after.length > committed.head(each.stream).length)
 
 
+def chain(
+    start: Output, receipts: Iterable[SegmentReceipt], goal: Output
+) -> tuple[list[SegmentReceipt], Output]:
+    """Those of the receipts that lead from `start` towards `goal`, in order, and where they end."""
+    after, found = {(each.stream, each.before): each for each in receipts}, []
+    for stream in Stream:
+        while (step := after.pop((stream, start.head(stream)), None)) and step.after.length <= goal.head(
+            stream
+        ).length:
+            found.append(step)
+            start = replace(start, **{stream.value: step.after})
+    return found, start
+
+
 class ResultsReceipt(Struct, frozen=True):
     """The vault's word that it durably has every part of the bundle."""
 
@@ -220,7 +234,7 @@ class ResourceUse(Struct, frozen=True, array_like=True):
 
 
 class Proposal(Struct, frozen=True):
-    """A captured checkpoint whose output is in the vault. It is repeated unchanged until it is decided."""
+    """A captured checkpoint. It is repeated unchanged until it is decided."""
 
     checkpoint: Checkpoint
     output: Output
@@ -241,6 +255,8 @@ class Proposal(Struct, frozen=True):
     use: ResourceUse | None = None
     step_size: int = 0  # on the wire, for a host that has the capture before it.
     limits: ProcessLimits | None = None  # that a snapshot needs of its next host
+    # The vault lacked the end of its output, so that is in the checkpoint itself, and `receipts` stop short.
+    carries_output: bool = False
 
 
 class Ending(Struct, frozen=True):
@@ -295,6 +311,7 @@ class Trial(Struct, frozen=True, omit_defaults=True):
     placement: Placement
     origin: Checkpoint | None
     ran_before: float = 0.0  # the job's running time at `origin`
+    started_at: float | None = None  # if that was before the ledger heard of it. Wall clock.
     # Of the instance that it is to replace:
     why: str = ""  # what became of that
     outcome: Outcome | None = None  # if its host has said
@@ -304,6 +321,13 @@ class Trial(Struct, frozen=True, omit_defaults=True):
     draft: Checkpoint | None = None
     drafted_at: float | None = None
     draft_proposal: Proposal | None = None
+
+
+class LentEpochs(Struct, frozen=True, array_like=True):
+    """A block from which only that controller may give epochs to trials, while it has no broker."""
+
+    author: int  # see `Change`
+    first: int
 
 
 class WantedExport(Struct, frozen=True):
@@ -371,6 +395,7 @@ class JobRecord(Struct, frozen=True, omit_defaults=True):
     outlived_epoch: int = 0  # a salvaged ledger has it end by this one, so it runs again from its start
     priority: int | None = None  # if it was edited apart from its array
     trials: tuple[Trial, ...] = ()  # they descend from `saved`, each from the one before. See line.py.
+    lent: LentEpochs | None = None
 
     @property
     def shared_seconds(self) -> float:

@@ -8,10 +8,22 @@ These functions leave the record's version alone, and none changes what is saved
 
 from msgspec.structs import replace
 
-from tidepool.model.job import Checkpoint, JobRecord, Placement, Proposal, Saved, Trial
+from tidepool.model.job import (
+    EPOCHS_PER_ERA,
+    FINAL_STATES,
+    Checkpoint,
+    JobRecord,
+    JobState,
+    LentEpochs,
+    Placement,
+    Proposal,
+    Saved,
+    Trial,
+)
 
 TRIALS = "trials"  # the feature of a host that understands lines
 MOST_TRIALS = 6  # keeps a job's record small
+FIRST_LENT_EPOCH, LENT_EPOCHS = 1000, 20  # so a job's epochs count up from 1 unless it has run on a lent one
 
 
 def trials_of(record: JobRecord) -> tuple[Trial, ...]:
@@ -104,3 +116,61 @@ def as_if_saved(record: JobRecord, draft: Proposal) -> JobRecord:
     )
     use = draft.use.joined(record.use) if draft.use else record.use
     return replace(record, saved=saved, output=draft.output, use=use)
+
+
+def joined(record: JobRecord, ahead: JobRecord) -> JobRecord:
+    """With all that a controller without a broker has added, and that still descends from `record`.
+
+    It is `record` itself if there is nothing new. So it may be repeated, with any copies in any order.
+    """
+    new = record
+    if (
+        ahead.version > record.version
+        or ahead.last_epoch // EPOCHS_PER_ERA != record.last_epoch // EPOCHS_PER_ERA
+    ):
+        return record  # one of them is from writes that the ledger has lost
+    is_stopped = record.state in FINAL_STATES or record.state is JobState.HELD or record.awaits_turn
+    is_as_it_was = (ahead.runner, ahead.epoch, ahead.checkpoint) == (
+        record.runner,
+        record.epoch,
+        record.checkpoint,
+    )
+    levels: list[tuple[Placement | None, JobRecord | Trial]] = [(ahead.runner, ahead)]
+    for placement, level in [] if is_stopped else levels + [(each.placement, each) for each in ahead.trials]:
+        if placement and placement in placements_of(new):
+            is_new = level.draft and level.draft.number >= seen_by(new, placement.epoch).next_number
+            if level.draft and is_new and not (record.saved and record.saved.end):
+                new = with_draft(new, level.draft, level.drafted_at, level.draft_proposal)
+        elif isinstance(level, Trial) and is_as_it_was and level.placement.epoch > record.last_epoch:
+            if level.origin == record.checkpoint:
+                new = with_trials(new, (level,))
+            elif level.origin and level.origin in new.drafts:
+                below = (each for each in new.trials if each.placement.epoch <= level.origin.epoch)
+                new = with_trials(new, (*below, level))
+    # Any other trial that it began is thereby closed.
+    return replace(new, last_epoch=ahead.last_epoch) if ahead.last_epoch > new.last_epoch else new
+
+
+def next_epoch(record: JobRecord) -> int:
+    """For the ledger to grant. It passes over every block that has been lent."""
+    epoch = record.last_epoch + 1
+    is_among_lent = record.lent is not None and epoch % EPOCHS_PER_ERA >= FIRST_LENT_EPOCH
+    return max(epoch, record.lent.first + LENT_EPOCHS) if record.lent and is_among_lent else epoch
+
+
+def lending_to(record: JobRecord, author: int) -> JobRecord:
+    """With an unused block of epochs for that controller, which may later have no broker to ask."""
+    lent, last = record.lent, record.last_epoch
+    if lent and lent.author == author and lent.first > last:
+        return record
+    first = max(
+        last - last % EPOCHS_PER_ERA + FIRST_LENT_EPOCH, last + 1, lent.first + LENT_EPOCHS if lent else 0
+    )
+    return replace(record, lent=LentEpochs(author, first))
+
+
+def next_lent_epoch(record: JobRecord, author: int) -> int | None:
+    lent = record.lent
+    if lent is None or lent.author != author or record.last_epoch + 1 >= lent.first + LENT_EPOCHS:
+        return None
+    return max(lent.first, record.last_epoch + 1)

@@ -68,7 +68,14 @@ class Claim(Message, frozen=True):
 
     def trial(self, placement: Placement) -> Trial:
         outcome = self.outcome and Outcome(self.outcome.cause, detail=self.outcome.detail[:MOST_WHY])
-        return Trial(placement, self.origin, 0.0, self.why[:MOST_WHY], outcome, self.ran_seconds, self.behind)
+        return Trial(
+            placement,
+            self.origin,
+            why=self.why[:MOST_WHY],
+            outcome=outcome,
+            replaced_seconds=self.ran_seconds,
+            behind=self.behind,
+        )
 
 
 class SetHolders(Message, frozen=True):
@@ -127,8 +134,14 @@ class SaveAnswer(Message, frozen=True):
     is_saved: bool
 
 
+class CatchUp(Message, frozen=True):
+    """Take in what was added to the job's line without a broker. It commits nothing."""
+
+    ahead: JobRecord
+
+
 Action: TypeAlias = (
-    Save | Skip | Claim | SetHolders | Note | End | Hold | HandBack | Exported | SaveAnswer | Grow
+    Save | Skip | Claim | SetHolders | Note | End | Hold | HandBack | Exported | SaveAnswer | Grow | CatchUp
 )
 
 
@@ -141,6 +154,7 @@ class Change(Message, frozen=True):
     job: JobId
     version: int
     action: Action
+    author: int = 0  # new whenever a controller takes up the job, since it then knows no earlier trial
 
 
 class Directory(Message, frozen=True):

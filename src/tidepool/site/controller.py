@@ -25,6 +25,7 @@ from tidepool.model.host_messages import (
 )
 from tidepool.model.ids import Address, CampusName, HostName, JobId, LabName
 from tidepool.model.job import JobRecord, JobState, Stamp
+from tidepool.model.line import TRIALS
 from tidepool.model.site_messages import (
     SITE_SILENCE_SECONDS,
     Assign,
@@ -125,7 +126,7 @@ class ControllerCore:
         self._shown = _later(self._shown, stamp)
 
     def records(self) -> dict[JobId, JobRecord]:
-        return {job.id: job.recorded for each in self._campuses.values() for job in each.state.jobs.values()}
+        return {job.id: job.ledger for each in self._campuses.values() for job in each.state.jobs.values()}
 
     def known_saves(self, records: Iterable[JobRecord]) -> tuple[KnownSave, ...]:
         """Of some of `records()`."""
@@ -184,7 +185,11 @@ class ControllerCore:
         self._stamp = _later(self._stamp, message.stamp)
         campus = self._campuses[name]
         campus.state.leader_offset = None if message.wall is None else message.wall - now
+        was_alone = campus.state.is_alone
         campus.from_broker(message.items, message.stamp, now)
+        for connection, each in self._open.items() if was_alone else ():
+            if each.campus is campus:
+                self._effects.append(ToConnection(connection, self._welcome(name)))
         for item in message.items:
             if isinstance(item, Assign | Directory):
                 for info in item.hosts:
@@ -330,14 +335,27 @@ class ControllerCore:
         self._callers.clear()
         self._room.stop_waiting_for_answers()
         if self._orphaned_at is not None:
-            self._begin_grace(now, is_busy=False)
-            has_rival = len(self._roster.controllers) > 1
-            if now > self._orphaned_at + (ORPHAN_SECONDS if has_rival else ONLY_ORPHAN_SECONDS):
-                for session in list(self._open.values()):
-                    self._dismiss(session, TurnAway("This controller has lost touch with the brokers."))
+            self._do_without_broker(now - self._orphaned_at, now)
         for name in self._liveness.check(now):
             if silent := self._sessions.get(name):
                 silent.campus.host_silent(silent.host, silent.heard_at, now)
+
+    def _do_without_broker(self, seconds: float, now: float) -> None:
+        """Hosts stay, and look for a controller that has one. Those of 0.5.1 must be sent away for that."""
+        newly_alone = []
+        for campus in self._campuses.values():
+            if not campus.state.is_alone:
+                campus.begin_grace(now, is_busy=False)
+                if seconds > ORPHAN_SECONDS and campus.state.line_key:
+                    campus.go_on_alone(now)
+                    newly_alone.append(campus)
+        must_look = seconds > (ORPHAN_SECONDS if len(self._roster.controllers) > 1 else ONLY_ORPHAN_SECONDS)
+        for session in list(self._open.values()) if newly_alone or must_look else ():
+            if not (session.host.knows_lines and session.campus.state.is_alone):
+                if must_look:
+                    self._dismiss(session, TurnAway("This controller has lost touch with the brokers."))
+            elif session.campus in newly_alone:
+                self._effects.append(ToConnection(session.connection, self._welcome(session.host.lab.campus)))
 
     def _notice_lag(self, now: float) -> None:
         self._was_away |= now > self._awake_at + SITE_SILENCE_SECONDS
@@ -414,13 +432,16 @@ class ControllerCore:
     def _refusal(
         self, campus: CampusName, host: Host | None, hello: Hello, enrolment: int, now: float
     ) -> TurnAway | None:
-        if campus not in self._generations or host is None:
+        serves_alone = (
+            host is not None and self._campuses[campus].state.is_alone and TRIALS in hello.offer.features
+        )
+        if host is None or not (campus in self._generations or serves_alone):
             return self._redirect(campus)
         if host.state is HostState.REVOKED:
             return REVOKED
         if enrolment < host.enrolment:
             return REPLACED
-        if hello.generation > self._generations[campus]:
+        if hello.generation > self._appointed[campus][0]:
             return TurnAway(f"A later controller has been given {campus}. {LOST_WRITES}")
         earlier = self._sessions.get(host.name)
         if (
@@ -453,7 +474,18 @@ class ControllerCore:
         )
         deputy, inside = _deputies(roster).get(campus), roster.inside.get(campus, {})
         servers = roster.controllers, roster.brokers
-        return Welcome(generation, *servers, stamp, sparing, deputy, near, within, inside, roster.can_save)
+        return Welcome(
+            generation,
+            *servers,
+            stamp,
+            sparing,
+            deputy,
+            near,
+            within,
+            inside,
+            roster.can_save,
+            is_alone=self._campuses[campus].state.is_alone,
+        )
 
     def _dismiss(self, session: Session, farewell: TurnAway) -> None:
         if session.is_open:

@@ -136,6 +136,19 @@ class Membership:
             if host.in_touch:
                 self._review(host)
 
+    def lose_other_campuses(self) -> None:
+        """Orders for their hosts cross the broker."""
+        for host in self._state.fleet.hosts.values():
+            if host.in_touch and not host.local:
+                self._set_state(host, HostState.SILENT, "")
+        self.review_cut_off_hosts()
+
+    def review_cut_off_hosts(self) -> None:
+        """A host is not at fault for lacking brokers while its controller does too."""
+        for host, vitals in self._vitals.items():
+            if host.in_touch and vitals.is_cut_off:
+                self._review(host)
+
     def review_unsafe_hosts(self) -> None:
         for host in self._vitals:
             if host.in_touch and host.offer and host.offer.unsafe:
@@ -165,7 +178,7 @@ class Membership:
             self._set_state(host, HostState.RECLAIMED, vitals.reason, code)
         elif unsafe := self._why_unsafe(host):
             self._set_state(host, HostState.BENCHED, f"{unsafe} {ALLOW_UNSAFE}")
-        elif vitals.is_cut_off:
+        elif vitals.is_cut_off and not self._state.is_alone:
             code = HostReason.REACHES_NO_BROKER
             self._set_state(host, HostState.BENCHED, code.words, code)
         elif benched := self._state.health.quarantine_reason(host):
@@ -186,6 +199,7 @@ class Membership:
             return
         vitals = self._vitals.get(host) if host.local and new.in_touch else None  # it shows only one reason
         is_cut_off = vitals.is_cut_off if vitals else code == HostReason.REACHES_NO_BROKER
+        is_cut_off &= not state.is_alone
         if new is not host.state or is_cut_off != (host.cut_off_since < inf):
             state.mark_watchers(host)
         if new.in_touch != host.in_touch:

@@ -8,9 +8,10 @@ from msgspec.structs import replace
 
 from tidepool.model.host_messages import Ask, Holding, InstanceReport, News, Phase
 from tidepool.model.job import FINAL_STATES, Cause, JobRecord, JobState
-from tidepool.model.line import placements_of, trials_of
+from tidepool.model.line import joined, placements_of, trials_of
 from tidepool.model.reasons import NO_HOLDERS
 from tidepool.model.site_messages import JobNews
+from tidepool.site import ahead
 from tidepool.site.fleet import Host, is_empty
 from tidepool.site.job import Below, Job, as_seen_from_the_top
 from tidepool.site.membership import Membership
@@ -18,6 +19,7 @@ from tidepool.site.reconcile.reconciler import Reconciler
 from tidepool.site.services.admission import Admission
 from tidepool.site.services.pacing import Pacer
 from tidepool.site.state import CampusState
+from tidepool.site.tokens import Tokens
 
 REST_SECONDS = 1.0  # after a refusal that the record does not explain
 
@@ -40,6 +42,7 @@ class Records:
         self._state = state
         self._membership = membership
         self._reconciler = reconciler
+        self._authors = Tokens(state.random, state.clock.now, state.fleet.campus, "author")
 
     def take_all(self, everything: tuple[JobNews, ...]) -> None:
         state = self._state
@@ -50,8 +53,30 @@ class Records:
             self.take(news)
         for job in state.jobs.values():
             job.changing = False
+            if job.recorded is not job.ledger:  # which a leader of 0.5.1 would not take in
+                self._update(job, joined(job.ledger, job.recorded) if state.line_key else job.ledger)
             self._reconciler.reconsider_move(job)
             state.invite(job)
+            state.mark(job)
+
+    def set_alone(self, is_alone: bool) -> None:
+        """A change that was in flight may yet be applied. So no candidate of it gets a second epoch."""
+        state = self._state
+        state.is_alone = is_alone
+        for job in state.jobs.values():
+            job.changing, job.rest_until = False, 0.0
+            self._reconciler.begin_again(job)
+            if (runner := state.runner_of(job)) and runner.local:
+                self.tell(job, runner)
+            state.mark(job)
+
+    def take_own_changes(self) -> None:
+        state = self._state
+        while state.own_changes:
+            job, action = state.own_changes.pop()
+            offset = state.clock.wall_offset if state.leader_offset is None else state.leader_offset
+            self._update(job, ahead.changed(job.recorded, action, job.author, state.clock.now + offset))
+            job.changing = False
             state.mark(job)
 
     def take(self, news: JobNews) -> None:
@@ -68,19 +93,27 @@ class Records:
         if news.dispatched:
             job.run.reserved = news.reserved
         if record.version > job.record.version:
-            self._update(job, record)
+            line = record if job.recorded is job.ledger else joined(record, job.recorded)
+            before, job.ledger, job.changing = job.ledger, record, False
+            self._update(job, line, before)
             if not ours:
                 self._forget(job)
                 return
         elif job.changing and news.answers == job.record.version:
             job.changing = False
             job.rest_until = state.clock.now + REST_SECONDS
+            if job.offered is job.recorded:
+                self._update(job, job.ledger)
             if news.refusal:
                 log.warning("A change to job %s was refused: %s", job.id, news.refusal)
         state.mark(job)
 
     def heard(self, job: Job, host: Host, holding: Holding, *, greeting: bool) -> None:
         """Learn from a host's report, and tell it the record if it seems not to know it."""
+        if holding.ahead and ahead.is_sealed(holding.ahead, self._state.line_key):
+            told = holding.ahead.record
+            if told.id == job.id and (line := joined(job.recorded, told)) is not job.recorded:
+                self._update(job, line)
         state, record, instance = self._state, job.record, holding.instance
         state.watch(job, host)
         behind = not (host.local or instance)
@@ -118,11 +151,13 @@ class Records:
         job.greeted_by = ()
 
     def tell(self, job: Job, host: Host) -> None:
-        self._state.order(host, News(job.id, job.recorded, self._state.stamp))
+        state = self._state
+        line = None if job.recorded is job.ledger else ahead.sealed(job.recorded, state.line_key)
+        state.order(host, News(job.id, job.ledger, state.stamp, ahead=line, is_alone=state.is_alone))
 
     def _adopt(self, job: Job) -> None:
         state = self._state
-        state.jobs[job.id] = job
+        state.jobs[job.id], job.author = job, int(self._authors.new()[:14], 16)
         state.mark(job)
         state.health.note_failed_restores(job)
         self._watch_named(job)
@@ -130,9 +165,10 @@ class Records:
             state.unbook(host, job.id)
             self.heard(job, host, host.holdings[job.id], greeting=True)
 
-    def _update(self, job: Job, recorded: JobRecord) -> None:
+    def _update(self, job: Job, recorded: JobRecord, earlier: JobRecord | None = None) -> None:
+        """`earlier` is what the ledger had, if that is what has changed."""
         state, old, record, before = self._state, job.record, as_seen_from_the_top(recorded), job.recorded
-        job.record, job.recorded, job.changing = record, recorded, False
+        job.record, job.recorded = record, recorded
         run, now = job.run, state.clock.now
         if record.checkpoint != old.checkpoint:
             job.save.committed(now, (run.started_at or now) if before.trial else -inf)
@@ -159,7 +195,9 @@ class Records:
             run.candidate = None
         self._watch_named(job)
         for host in state.present.get(job.id, ()):
-            if _concerns(host.holdings[job.id], before, recorded):
+            holding = host.holdings[job.id]
+            has_caught_up = earlier and earlier is not before and _concerns(holding, earlier, job.ledger)
+            if has_caught_up or _concerns(holding, before, recorded):
                 self.tell(job, host)
 
     def _top_changed(self, job: Job, before: JobRecord) -> None:

@@ -13,6 +13,7 @@ from tidepool.model.spec import Resources
 from tidepool.policy.bandwidth import LinkScheduler
 from tidepool.policy.links import Plans
 from tidepool.policy.tuning import Tuning
+from tidepool.site.ahead import needs_no_ledger
 from tidepool.site.clock import Clock
 from tidepool.site.fleet import Fleet, Host
 from tidepool.site.job import Job
@@ -32,7 +33,8 @@ class CampusState:
         self.leader_offset: float | None = None  # the leader's wall clock less ours, less a message's delay
         self.stamp = Stamp(0, "", "")  # of the broker's latest word
         self.line_key = ""  # see `Assign`
-        self.is_alone = False
+        self.is_alone = False  # it has had no broker for some time, and goes on without
+        self.own_changes: list[tuple[Job, Action]] = []  # which it then makes itself
         self.fleet = Fleet(campus, Plans(()))
         self.detector = FailureDetector(self.clock, self.fleet, tuning)
         self.health = Health(self.clock, self.fleet, tuning)
@@ -97,8 +99,12 @@ class CampusState:
 
     def change(self, job: Job, action: Action) -> None:
         assert not job.changing, job.id
-        job.changing = True
-        self.to_broker.append(Change(job.id, job.record.version, action))
+        if not self.is_alone:
+            job.changing = True
+            self.to_broker.append(Change(job.id, job.record.version, action, job.author))
+        elif needs_no_ledger(action):  # any other is decided again once there is a broker
+            job.changing = True
+            self.own_changes.append((job, action))
 
     def note(self, job: Job, shown: JobState, code: str = "", reason: str = "") -> None:
         if job.changing or (job.record.state is shown and job.record.reason == reason):

@@ -13,7 +13,7 @@ from tidepool.model.access import Act
 from tidepool.model.errors import Code, Subcode, TidepoolError
 from tidepool.model.ids import Address, Digest, HostName, JobId, UserName
 from tidepool.model.job import FINAL_STATES, Gap, Output
-from tidepool.model.line import placements_of
+from tidepool.model.line import FIRST_LENT_EPOCH, placements_of
 from tidepool.model.parents import JobResults
 from tidepool.model.problem import Problem
 from tidepool.model.spec import Bundle
@@ -70,6 +70,12 @@ class WriteForJob(_Question, frozen=True):
     def put_to(self, core: BrokerCore) -> Answer:
         core.members.refuse_if_replaced(self.host, self.enrolment)
         core.trust.require_heard(self.host)
+        if (
+            (known := core.storage.record(self.job))
+            and known.lent
+            and self.epoch > max(known.last_epoch, FIRST_LENT_EPOCH - 1)
+        ):
+            raise TidepoolError(Code.CONFLICT, f"The ledger has yet to hear of epoch {self.epoch}.")
         record = core.storage.for_upload(self.host, self.job)
         if (self.host, self.epoch) not in ((each.host, each.epoch) for each in placements_of(record)):
             raise TidepoolError(

@@ -24,7 +24,7 @@ from tidepool.model.formats import Format
 from tidepool.model.ids import JobId
 from tidepool.model.job import Checkpoint
 
-MAX_EXTRA_BYTES = 64 * 1024
+MAX_EXTRA_BYTES = 17 * 2**20  # nearly all for output that a capture carries
 
 # A block is named by the hash of its non-zero pages, and the mask that says which pages those are.
 DIGEST_BYTES = 32

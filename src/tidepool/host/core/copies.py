@@ -108,6 +108,11 @@ class Copies:
         if record.checkpoint and (saved := self.kept.get(record.checkpoint)) and saved.until_saved:
             self.drop(saved.checkpoint)
 
+    def free_memory(self, line: JobRecord) -> None:
+        """By a line that is ahead of the ledger. Memory is no vouch, so rule 5 does not pin it."""
+        for checkpoint in filter(line.has_outlived, self.listed(in_memory=True)):
+            self.drop(checkpoint)
+
     def clear(self, *, only_drafts: bool) -> None:
         self.cancel_all()
         for checkpoint in self.listed(in_memory=True) if only_drafts else list(self.kept):

@@ -19,7 +19,7 @@ from tidepool.model.host_messages import (
     TransferFault,
 )
 from tidepool.model.ids import JobId, Ticket
-from tidepool.model.job import Checkpoint, Ending, Outcome, Proposal, ResourceUse
+from tidepool.model.job import Checkpoint, Ending, Outcome, Proposal, ResourceUse, SegmentReceipt
 
 
 class Copy(Struct, frozen=True):
@@ -112,6 +112,12 @@ class Captured(InstanceEvent, frozen=True):
 
     proposal: Proposal
     copy: Copy
+
+
+class OutputVouched(InstanceEvent, frozen=True):
+    """The vault has the output that the instance's captures, or its origin, had to carry."""
+
+    receipts: tuple[SegmentReceipt, ...]
 
 
 class CaptureFailed(InstanceEvent, frozen=True):
@@ -281,6 +287,7 @@ Progress: TypeAlias = (
     | Restoring
     | Uploading
     | Captured
+    | OutputVouched
     | CaptureFailed
     | Stopped
     | EndUploaded

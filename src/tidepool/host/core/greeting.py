@@ -17,11 +17,11 @@ def abridged(holdings: Iterable[Holding]) -> Iterator[Holding]:
             left -= receipts
             if left < 0:
                 phase = Phase.FINISHING if report.ending else report.phase
-                earlier = replace(report, phase=phase, proposal=None, draft=None, ending=None)
+                earlier = replace(report, phase=phase, proposal=None, draft=None, ending=None, receipts=())
                 yield replace(holding, instance=earlier)
                 continue
         yield holding
 
 
 def _receipts_in(report: InstanceReport) -> int:
-    return sum(len(each.receipts) for each in (report.proposal, report.draft, report.ending) if each)
+    return sum(len(each.receipts) for each in (report, report.proposal, report.draft, report.ending) if each)

@@ -3,16 +3,18 @@
 from tidepool.host.core.copies import Copies, DiskUse
 from tidepool.host.core.effects import Effect, Unpark
 from tidepool.host.core.instance import Instance
-from tidepool.model.host_messages import Parked, Phase, TransferFailed, TransferFault
+from tidepool.model.host_messages import Ahead, Parked, Phase, TransferFailed, TransferFault
 from tidepool.model.ids import HostName, JobId
 from tidepool.model.job import CommittedSave, JobRecord
-from tidepool.model.line import seen_by
+from tidepool.model.line import joined, seen_by
 
 
 class Share:
     def __init__(self, host: HostName, job: JobId, effects: list[Effect], sequence: int) -> None:
         self.job = job
         self.record: JobRecord | None = None  # None until there is news; a holder needs none to keep a copy
+        self.ahead: Ahead | None = None
+        self._line: JobRecord | None = None  # `record`, with all that it has been told ahead of the ledger
         self.instance: Instance | None = None
         self.copies = Copies(host, job, effects)
         self.save: CommittedSave | None = None  # the latest that it has had on its disk
@@ -35,7 +37,7 @@ class Share:
     @property
     def own_record(self) -> JobRecord | None:
         """As its instance sees it."""
-        return self.record and seen_by(self.record, self.instance.run.epoch if self.instance else 0)
+        return self._line and seen_by(self._line, self.instance.run.epoch if self.instance else 0)
 
     @property
     def lost_save(self) -> CommittedSave | None:
@@ -48,15 +50,23 @@ class Share:
             else None
         )
 
-    def learn(self, record: JobRecord) -> None:
+    def learn(self, record: JobRecord, ahead: Ahead | None = None) -> None:
         if self.record and record.version <= self.record.version:
-            return
-        self.record = record
-        if self.instance:
-            self.instance.learn(record)
-            if self.instance.is_stale(record):
+            if ahead is None or ahead == self.ahead:
+                return
+            record = self.record
+        line = joined(record, self._line) if self._line and self.ahead else record
+        line = joined(line, ahead.record) if ahead else line
+        self.record, self._line = record, line
+        self.ahead = None if line is record else ahead or self.ahead
+        if instance := self.instance:
+            instance.learn(line)
+            # The ledger may have adopted one that it knows, unknown to a controller that has dropped it.
+            if instance.is_stale(record if 0 < instance.run.epoch <= record.last_epoch else line):
                 self.remove_instance()
         self.copies.prune(record)
+        if self.ahead:
+            self.copies.free_memory(line)
         self.must_report |= self.lost_save is not None
 
     def give_up_surplus(self, record: JobRecord, seen: int) -> None:
@@ -131,6 +141,7 @@ class Share:
                 instance.stays_stopped,
                 instance.is_vacating,
                 trouble,
+                instance.notes.receipts,
                 instance.allotment.grown,
             )
         if state != self._reported_instance:

@@ -27,6 +27,7 @@ async def upload_end(place: Workplace, order: effects.UploadEnd) -> Ending:
         output, receipts = await place.spool.upload(
             order.epoch, place.spool.positions(), order.committed, is_last=True
         )
+        is_short = bool(place.spool.carried)
     given = await services.inputs.index(place.order)
     launch = place.launch(order.epoch)
     async with AsyncExitStack() as lent:
@@ -42,6 +43,11 @@ async def upload_end(place: Workplace, order: effects.UploadEnd) -> Ending:
                 spec.work,
             )
         results = await _upload_results(place, order.epoch, packed, output)
+    while is_short:
+        place.spool.let_carry(False)  # the vault has just answered
+        async with place.spool.turn:
+            receipts = await place.spool.hand_in(order.epoch, order.committed)
+            is_short = bool(place.spool.carried)
     place.require_intact()
     outcome = _judge(order.outcome, missing)
     if not outcome.is_success:

@@ -7,11 +7,13 @@ import os
 import zlib
 from collections.abc import Callable, Iterator
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from tidepool.checkpoint.extra import Segment
 from tidepool.drivers.interface import OutputPositions
 from tidepool.files import segments, spool_file
 from tidepool.host.instance.uploads import Uploads
@@ -25,6 +27,7 @@ from tidepool.net.pacer import Pacer
 from tidepool.tasks import in_thread
 
 HURRIED_SECONDS = 2.0
+MOST_CARRIED_BYTES = 16 * 2**20  # with more output than that, a capture waits for the vault
 
 
 class PutOff(TidepoolError):
@@ -59,6 +62,9 @@ class Spool:
         self._checksums = dict.fromkeys(Stream, 0)  # of what has been uploaded
         self._next_marks = dict.fromkeys(Stream, 0)
         self._receipts = list(receipts)
+        self.carried: tuple[Segment, ...] = ()  # they lead to `_uploaded`, though the vault lacks them
+        self.may_carry = False
+        self._waiting: asyncio.Timeout | None = None  # of an upload that may be carried instead
         self._patience: float | None = None
         self._timeout: asyncio.Timeout | None = None  # of the upload that may be put off
         self.turn = asyncio.Lock()  # taken before positions are noted, so that uploads keep their order
@@ -82,6 +88,39 @@ class Spool:
         self._patience = HURRIED_SECONDS
         if self._timeout and self._timeout.when() is None:
             self._timeout.reschedule(asyncio.get_running_loop().time() + HURRIED_SECONDS)
+
+    def let_carry(self, may_carry: bool) -> None:
+        """While it may, `upload` does not wait for the vault, and its receipts stop short."""
+        if may_carry and not self.may_carry and self._waiting and self._waiting.when() is None:
+            self._waiting.reschedule(0)
+        self.may_carry = may_carry
+
+    def carry(self, positions: OutputPositions) -> bool:
+        """Makes the segments up to there, if it may and they are few. Hold `turn`. Blocks."""
+        ends = {Stream.STDOUT: positions.stdout, Stream.STDERR: positions.stderr}
+        size = sum(end - self._uploaded_of(stream) for stream, end in ends.items())
+        if not self.may_carry or size + sum(len(each.blob) for each in self.carried) > MOST_CARRIED_BYTES:
+            return False
+        for stream, end in ends.items():
+            head, checksum, made = self._uploaded.head(stream), self._checksums[stream], []
+            for piece in self.pieces(stream, self._start.head(stream).length + end):
+                (head, blob), checksum = segments.extend(head, bytes(piece)), zlib.crc32(piece, checksum)
+                made.append(Segment(stream, head, blob))
+            if made:
+                self._next_marks[stream], self._checksums[stream] = (
+                    self._find_mark(stream, end, checksum),
+                    checksum,
+                )
+                self.carried, self._uploaded = (
+                    (*self.carried, *made),
+                    replace(self._uploaded, **{stream.value: head}),
+                )
+        return True
+
+    async def hand_in(self, epoch: int, committed: Output) -> tuple[SegmentReceipt, ...]:
+        """Uploads what is carried, unless it may still be, and returns the receipts. Hold `turn`."""
+        so_far = OutputPositions(*map(self._uploaded_of, Stream))
+        return (await self.upload(epoch, so_far, committed, is_last=True))[1]
 
     def foresee(self, positions: OutputPositions, committed: Output) -> Unsent:
         """The heads that the next `upload` will return, worked out with no vault. Hold `turn`. Blocks."""
@@ -109,8 +148,7 @@ class Spool:
         try:
             async with asyncio.timeout(None if is_last else self._patience) as timeout:
                 self._timeout = None if is_last else timeout
-                await self._extend(epoch, Stream.STDOUT, positions.stdout)
-                await self._extend(epoch, Stream.STDERR, positions.stderr)
+                await self._upload_or_carry(epoch, positions)
         except TimeoutError:
             if not timeout.expired():
                 raise
@@ -130,6 +168,29 @@ class Spool:
                 return start + position, os.pread(file.fileno(), MAX_TAIL_BYTES, position)
         except OSError:
             return after, b""
+
+    async def _upload_or_carry(self, epoch: int, positions: OutputPositions) -> None:
+        while not (self.may_carry and await in_thread(self.carry, positions)):
+            try:
+                async with asyncio.timeout(None) as waiting:
+                    self._waiting = waiting
+                    await self._send_carried(epoch)
+                    await self._extend(epoch, Stream.STDOUT, positions.stdout)
+                    await self._extend(epoch, Stream.STDERR, positions.stderr)
+                    return
+            except TimeoutError:
+                if not waiting.expired():
+                    raise
+            finally:
+                self._waiting = None
+
+    async def _send_carried(self, epoch: int) -> None:
+        with self._uploads.of(sum(len(each.blob) for each in self.carried)) as pacer:
+            for each in self.carried:
+                facts = self._job, epoch, each.stream, each.after, each.blob, self._uploaded, pacer
+                receipt = await with_retries(self._job, partial(self._vault.upload_segment, *facts))
+                self._receipts = sorted({*self._receipts, receipt}, key=lambda one: one.after.length)
+                self.carried = self.carried[1:]
 
     async def _extend(self, epoch: int, stream: Stream, end: int) -> None:
         head, begin = self._uploaded.head(stream), self._uploaded_of(stream)

@@ -47,6 +47,8 @@ async def restore(place: Workplace, track: Callable[[], Awaitable[Tracker]]) -> 
             raise TidepoolError(
                 Code.INVALID, "The saved checkpoint does not go with the committed output, or with its kind."
             )
+        if place.order.draft:
+            place.spool.carried = extra.carried(manifest.extra)
         if await _restore_from(place, Source(saved.platform, unpack, unpack_snapshot)):
             await in_thread((await track()).adopt, manifest, saved.size, pinned)
 

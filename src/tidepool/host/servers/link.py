@@ -84,6 +84,7 @@ class ControllerLink:
         self._alone_since = time.monotonic()
         self._ask_brokers_at = 0.0
         self._complaints: dict[Address, str] = {}
+        self._serves_alone = False  # the controller that serves has no broker
         self._present = True
         self._running = False
         self._closing = asyncio.Event()
@@ -148,8 +149,8 @@ class ControllerLink:
             line.channel.close(reason)
 
     def _review(self) -> None:
-        """Searches exactly while no controller is heard."""
-        if self.is_connected or not self._is_wanted:
+        """Searches exactly while no controller is heard that has a broker."""
+        if (self.is_connected and not self._serves_alone) or not self._is_wanted:
             for task in filter(None, (self._search, self._redial)):
                 task.cancel()
             self._search = self._redial = None
@@ -203,6 +204,8 @@ class ControllerLink:
             if address in tried or (self._awaits_summons and address != self._latest):
                 continue
             tried.add(address)
+            if self.is_connected and address == self._latest:
+                continue
             if reached_any and self._serving and address == self._serving.address:
                 # If it is dead, another is about to be given the campus, and must be asked again soon.
                 if self._redial is None or self._redial.done():
@@ -285,6 +288,8 @@ class ControllerLink:
                         self._host.stand_down()
                     return message
                 case Welcome():
+                    if message.is_alone and self.is_connected and line is not self._serving:
+                        return TurnAway("it has no broker")
                     if not self._memory.accept(message):
                         return self._outdated(message)
                     self._settle_with(line, message)
@@ -306,7 +311,9 @@ class ControllerLink:
         self._handshake_seconds = welcome.deputy_within
         self._deputy.move_to(welcome.deputy, welcome.deputy_within)
         self._host.welcomed(can_save=welcome.can_save)
+        self._serves_alone = welcome.is_alone
         if line is self._serving:
+            self._review()
             return
         log.info("Served by the controller at %s", line.address)
         if self._serving:

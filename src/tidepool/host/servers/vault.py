@@ -62,14 +62,26 @@ class VaultClient:
         pacer: Pacer | None = None,
     ) -> list[SegmentReceipt]:
         """Extend the stream from `before` by the file's bytes from `start` to `end`, as `seen`."""
-        other = uploaded.stderr if stream is Stream.STDOUT else uploaded.stdout
         receipts: list[SegmentReceipt] = []
         for offset in range(start, end, segments.SEGMENT_BYTES):
             length = min(segments.SEGMENT_BYTES, end - offset)
             before, blob = await asyncio.to_thread(_segment, before, file, offset, length, seen)
-            path = f"/vault/jobs/{job}/output/{stream}/{before.digest}?epoch={epoch}&other={other.length}"
-            receipts.append(wire.parse(await self._put(path, blob, pacer), SegmentReceipt))
+            receipts.append(await self.upload_segment(job, epoch, stream, before, blob, uploaded, pacer))
         return receipts
+
+    async def upload_segment(
+        self,
+        job: JobId,
+        epoch: int,
+        stream: Stream,
+        after: Head,
+        blob: bytes,
+        uploaded: Output,
+        pacer: Pacer | None,
+    ) -> SegmentReceipt:
+        other = uploaded.stderr if stream is Stream.STDOUT else uploaded.stdout
+        path = f"/vault/jobs/{job}/output/{stream}/{after.digest}?epoch={epoch}&other={other.length}"
+        return wire.parse(await self._put(path, blob, pacer), SegmentReceipt)
 
     async def upload_results(
         self,

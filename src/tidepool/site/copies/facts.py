@@ -1,5 +1,8 @@
 """What the copies that a job has now amount to."""
 
+from msgspec.structs import replace
+
+from tidepool.model.job import Proposal, beyond, chain
 from tidepool.site.copies.save import Capture
 from tidepool.site.fleet import Host
 from tidepool.site.job import Job
@@ -50,3 +53,19 @@ def can_be_sent(state: CampusState, job: Job, capture: Capture | None, runner: H
         return any(host is not runner for host in state.sources(job, base))
     # A base that is later than the saved checkpoint is a draft that has since been outlived.
     return bool(saved and base.number <= saved.checkpoint.number and state.holders(job, saved.checkpoint))
+
+
+def with_receipts(job: Job, proposal: Proposal, runner: Host) -> Proposal | None:
+    """As the ledger would take it. None while the vault lacks output that the capture carries."""
+    committed = job.record.output
+    if not proposal.carries_output:  # a draft may have been saved since it was captured
+        return (
+            replace(proposal, receipts=beyond(committed, proposal.receipts))
+            if proposal.receipts
+            else proposal
+        )
+    instance = job.instance_on(runner)
+    found, end = chain(
+        committed, [*(instance.receipts if instance else ()), *proposal.receipts], proposal.output
+    )
+    return replace(proposal, receipts=tuple(found)) if end == proposal.output else None

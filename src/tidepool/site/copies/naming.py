@@ -1,11 +1,9 @@
 """Tells the ledger which hosts have a checkpoint: commits a new one, and renames the saved one's holders."""
 
-from msgspec.structs import replace
-
-from tidepool.model.job import Checkpoint, beyond
+from tidepool.model.job import Checkpoint
 from tidepool.model.line import is_only_trial_from
 from tidepool.model.site_messages import Save, SetHolders
-from tidepool.site.copies.facts import counted, must_go, span_two_labs
+from tidepool.site.copies.facts import counted, must_go, span_two_labs, with_receipts
 from tidepool.site.copies.save import Capture
 from tidepool.site.copies.surplus import Surplus
 from tidepool.site.fleet import Host
@@ -34,15 +32,15 @@ class Naming:
         may_be_saved = adopts or not trial or is_only_trial_from(job.recorded, proposal.checkpoint)
         if not (may_be_saved and span_two_labs(vouched)):
             return False
-        if proposal.receipts:  # a draft may have been saved since it was captured
-            proposal = replace(proposal, receipts=beyond(job.record.output, proposal.receipts))
+        if (whole := with_receipts(job, proposal, runner)) is None:
+            return False
         names = tuple(host.name for host in vouched[:MOST_HOLDERS])
         sent_at = None if state.leader_offset is None else now + state.leader_offset
         job.save.commit()
         state.change(
             job,
             Save(
-                proposal,
+                whole,
                 names,
                 max(0.0, now - capture.at),
                 sent_at,

@@ -17,6 +17,7 @@ from tidepool.site.copies.save import HOLDERS, Capture, SavePhase
 from tidepool.site.fleet import Host
 from tidepool.site.job import Job
 from tidepool.site.placement.disk import disk_shared_with_copy, lacks_disk_to_capture
+from tidepool.site.placement.draft_peers import has_memory_for_drafts
 from tidepool.site.placement.scoring import leave_at, writes_are_dear
 from tidepool.site.services.pacing import LATEST_SAVE
 from tidepool.site.state import CampusState
@@ -83,6 +84,8 @@ def _draft(state: CampusState, job: Job, capture: Capture, peer: Host) -> Wanted
     # A large first copy may go to the peer's disk, so that later drafts need memory only for their changes.
     is_first = saved is not None and job.size > SMALL_DRAFTS_BYTES and not job.is_followed_by(peer, saved)
     medium = Medium.MEMORY if peer.local and (are_dear or not is_first) else Medium.DISK
+    if state.is_alone and not has_memory_for_drafts(state, job, peer):
+        medium = Medium.DISK
     # A large draft would otherwise wait behind every small one, however old its job's work.
     is_overdue = state.clock.reached(job.unprotected_since + 2 * job.pace.draft_interval)
     priority = Priority.FIRST_SAVE if is_overdue and saved and are_dear else Priority.SAVE
@@ -134,7 +137,9 @@ def _surplus(state: CampusState, job: Job, found: list[Host], runner: Host | Non
     """A copy that is in the way goes once the ledger names two other labs that are heard to have it."""
     record = job.record
     named = [host for host in found if host.name in record.holders and host is not runner]
-    if job.changing or not span_two_labs(named):  # a change in flight may name other holders
+    if (
+        job.changing or state.is_alone or not span_two_labs(named)
+    ):  # a change in flight may name other holders
         return []
     unnamed = [host for host in found if host.name not in record.holders]
     wanted = (*job.save.holders, runner)

@@ -3,7 +3,7 @@
 from tidepool.model.host_messages import InstanceReport
 from tidepool.model.job import JobState, Proposal
 from tidepool.model.reasons import Reason
-from tidepool.site.copies.facts import can_be_sent
+from tidepool.site.copies.facts import can_be_sent, with_receipts
 from tidepool.site.copies.keeper import Keeper
 from tidepool.site.copies.save import HOLDERS, Capture
 from tidepool.site.copies.saving import find_draft, next_proposal
@@ -18,6 +18,8 @@ LEAST_HALTED_SECONDS = 300.0  # for a last capture with little work in it, which
 def rescue(state: CampusState, keeper: Keeper, job: Job, runner: Host) -> bool:
     """True while a restore should wait for the rescue."""
     save = job.save
+    if state.is_alone:
+        return False
     if runner.is_revoked:  # the ledger takes nothing more of its work
         save.give_up()
         return False
@@ -41,6 +43,7 @@ def rescue(state: CampusState, keeper: Keeper, job: Job, runner: Host) -> bool:
     patience = max(job.work_in(capture), LEAST_HALTED_SECONDS * is_halted)
     is_late = restore_has_begun or state.clock.reached(since + patience)
     has_hope = can_be_sent(state, job, capture, runner) or is_in_grace
+    has_hope &= with_receipts(job, capture.proposal, runner) is not None
     if is_late or not (has_hope and keeper.save(job, capture, runner)):
         if not is_late and is_in_grace and _awaits_hosts(state, job, capture):
             return True

@@ -30,7 +30,7 @@ class Surplus:
         for host, checkpoint in ((each.host, each.checkpoint) for each in surplus):
             holding = host.holdings[job.id]
             seen = holding.run, holding.sequence
-            state.order(host, News(job.id, job.recorded, state.stamp, is_surplus=True, seen=seen))
+            state.order(host, News(job.id, job.ledger, state.stamp, is_surplus=True, seen=seen))
             job.shedding[host] = checkpoint
             # So that nothing is fetched from it meanwhile. If it keeps the copy, it says so.
             host.holdings[job.id] = replace(

@@ -51,7 +51,7 @@ class Inputs:
         lacking = self._lacking[job] if job in self._sharers else self._lacked_by(host, job)
         if not lacking:
             self._relied_on[job] = [host]
-            return Prepare(job.id, job.recorded, job.spec, from_vault=False, lone_rate=lone_rate)
+            return Prepare(job.id, job.ledger, job.spec, from_vault=False, lone_rate=lone_rate)
         self._lacking[job], bundle = lacking, lacking[0]
         if job not in self._sharers:
             sharer = self._nearest(job, bundle.digest, host)
@@ -83,7 +83,7 @@ class Inputs:
         nearby = (sharer.peer,) if sharer else ()
         return Prepare(
             job.id,
-            job.recorded,
+            job.ledger,
             job.spec,
             nearby,
             rate,

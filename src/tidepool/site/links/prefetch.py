@@ -115,7 +115,7 @@ class Prefetch:
             seconds = 2 * delivery.flow.size / rate + unpacking + state.tuning.lease_seconds
             order = Prepare(
                 job.id,
-                job.recorded,
+                job.ledger,
                 job.spec,
                 (runner.peer,),
                 rate,

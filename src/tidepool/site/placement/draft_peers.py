@@ -51,6 +51,30 @@ def far_neighbours(state: CampusState, job: Job, runner: Host) -> list[Host]:
     return found
 
 
+def far_peer(state: CampusState, job: Job, runner: Host) -> Host | None:
+    """For a campus without a broker. One that has the memory is best, and next one that has the base."""
+
+    def will_do(host: Host) -> bool:
+        return (
+            host.local
+            and host.takes_more
+            and host.lab is not runner.lab
+            and not state.health.avoids(job, host)
+        )
+
+    last = job.pace.drafts_to or job.save.neighbour
+    known = [host for host in [*filter(None, [last]), *job.save.holders] if will_do(host)]
+    if roomy := next((host for host in known if has_memory_for_drafts(state, job, host)), None):
+        return roomy
+    if found := [*filter(will_do, far_neighbours(state, job, runner)), *known]:
+        return found[0]
+    labs = (lab for lab in state.fleet.home_labs if lab is not runner.lab)
+    drawn = (
+        draw(state, lab.hosts, lambda h: will_do(h) and takes_copy(state, job, h, runner)) for lab in labs
+    )
+    return next((hosts[0] for hosts in drawn if hosts), None)
+
+
 def has_near_neighbours(state: CampusState, job: Job, runner: Host) -> bool:
     """One behind a relay does not count: that costs as many links as another lab does, and is less safe."""
     if runner.address is None and runner.lab in state.reach.walled:

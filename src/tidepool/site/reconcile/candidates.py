@@ -151,7 +151,11 @@ class Candidates:
         state, record, candidate = self._state, job.recorded, job.run.candidate
         for host in state.present.get(job.id, ()):
             instance = host.holdings[job.id].instance
-            if instance is None or instance.epoch or not host.in_touch:
+            if instance is None or not host.in_touch:
+                continue
+            if instance.epoch:
+                if instance.epoch > job.ledger.last_epoch and record.has_closed(instance.epoch):
+                    state.order(host, Discard(job.id, instance.ticket))  # a trial that no ledger knows
                 continue
             wanted = candidate is not None and candidate.host is host and candidate.asked_at is not None
             granted = any(each.ticket == instance.ticket for each in placements_of(record))
@@ -230,7 +234,7 @@ class Candidates:
         spent = state.health.spent_labs(job) if only is None else set()
 
         def is_barred(host: Host) -> bool:
-            if only is not None and host not in only:
+            if (only is not None and host not in only) or (state.is_alone and not host.knows_lines):
                 return True
             if host in barred or host.lab in spent or (is_move and state.health.bars_move(job, host)):
                 return True

@@ -2,6 +2,7 @@
 
 from tidepool.model.host_messages import Ask, TransferFailed, TransferFault
 from tidepool.model.job import FINAL_STATES, JobState
+from tidepool.model.site_messages import CatchUp
 from tidepool.site.copies.keeper import Keeper
 from tidepool.site.copies.saving import Saving
 from tidepool.site.fleet import Host
@@ -46,7 +47,11 @@ class Reconciler:
         clock.deadline = clock.now + self._state.tuning.revisit_seconds
         self._transfers.tidy(job)
         if not job.changing and clock.reached(job.rest_until):  # one change to the record at a time
-            self.exports.step(job)
+            if _is_ahead(job) and not self._state.is_alone:
+                job.offered = job.recorded
+                self._state.change(job, CatchUp(job.recorded))
+            elif not self._state.is_alone:
+                self.exports.step(job)
             if not job.changing:
                 self._step(job)
         return clock.deadline
@@ -72,6 +77,14 @@ class Reconciler:
             self._candidates.abandon(job)
             if job.run.leaves_for:
                 job.run.leaves_for = job.run.move_after = None
+
+    def begin_again(self, job: Job) -> None:
+        """When the campus begins or ceases to do without a broker."""
+        self._candidates.abandon(job)
+        self._candidates.give_up_move_target(job)
+        self._keeper.withdraw(job)
+        job.save.give_up()
+        self._pacer.plan_again(job)
 
     def forget(self, job: Job) -> None:
         self._restoring.enter(job, RunPhase.IDLE)
@@ -129,3 +142,9 @@ class Reconciler:
             or host is job.run.move_target
             or (job.trial is not None and host is self._state.runner_of(job))
         )
+
+
+def _is_ahead(job: Job) -> bool:
+    """Of a ledger that would take its line in."""
+    is_stopped = job.ledger.state is JobState.HELD or job.ledger.state in FINAL_STATES
+    return job.recorded is not job.ledger and not is_stopped

@@ -73,7 +73,9 @@ class Restoring:
         """`lost` is the runner's host, and `is_dead` says that the runner is known to be no more."""
         record = job.record
         holders = self._state.holders(job, record.saved.checkpoint) if record.saved else []
-        if record.saved and not holders:
+        if not self._may_start(job):
+            self.enter(job, RunPhase.GRACE)
+        elif record.saved and not holders:
             self.enter(job, RunPhase.STRANDED)
             self._strand(job, record.saved.checkpoint, lost)
         elif job.run.candidate or self._candidates.begin(
@@ -87,7 +89,7 @@ class Restoring:
     def resume(self, job: Job, lost: Host, draft: Capture | None, *, is_dead: bool) -> bool:
         """As `step`, from that draft. False if there is no host for that, or it is not worth waiting for."""
         state, run = self._state, job.run
-        if draft is None or not run.may_try(state.is_alone):
+        if draft is None or not (run.may_try(state.is_alone) and self._may_start(job)):
             return False
         if (candidate := run.candidate) and candidate.origin != draft.proposal.checkpoint:
             is_all_but_started = candidate.asked_at is not None and candidate.draft is None
@@ -116,6 +118,12 @@ class Restoring:
             self._claim(job, *ready, runner, why=move.why)
         return True
 
+    def _may_start(self, job: Job) -> bool:
+        """Without a broker only a restore can, and only on trial."""
+        if not self._state.is_alone:
+            return True
+        return job.is_restore and job.has_lent_epoch and job.run.may_try(is_alone=True)
+
     def _prepare(self, job: Job, holders: list[Host], lost: Host | None, is_dead: bool) -> None:
         ready = self._candidates.advance(job, holders)
         if ready is None:
@@ -123,7 +131,7 @@ class Restoring:
                 self._state.note(job, _shown(job), *reasons.being_restored(job, job.run.candidate.host))
             elif job.record.reason_code == Reason.NO_ROOM_ON_HOSTS:
                 self._state.note(job, JobState.QUEUED)
-        elif job.run.from_draft is None and (lost is None or is_dead):
+        elif job.run.from_draft is None and (lost is None or is_dead) and not self._state.is_alone:
             self._claim(job, *ready, lost)
         elif job.run.may_try(self._state.is_alone):
             self._claim(job, *ready, lost, on_trial=True)

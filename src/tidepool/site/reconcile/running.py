@@ -57,7 +57,7 @@ class Running:
         ending = instance.ending if instance else None
         job.run.note_runner(runner, instance is not None, self._state.clock.now)
         job.run.platform = None
-        asked = requests.follow_request(job, self._state.clock.now)
+        asked = None if self._state.is_alone else requests.follow_request(job, self._state.clock.now)
         if self._returns.holds_up(job, runner, instance):
             self._restoring.enter(job, RunPhase.GRACE)
             return
@@ -65,7 +65,10 @@ class Running:
             if job.spec.snapshots and instance.phase is not Phase.FINISHING:
                 job.run.platform = _platform_of_next_save(job, placement, runner)
             needs = instance.grown and grown_to(job.record.needs, job.spec, instance.grown)
-            if needs and needs != job.record.needs:
+            if self._state.is_alone:
+                self._restoring.enter(job, RunPhase.SPECULATIVE)
+                self._saving.keep_drafts(job, placement.epoch, runner, instance)
+            elif needs and needs != job.record.needs:
                 self._state.change(job, Grow(placement.epoch, needs))
             elif asked and requests.is_met(job, asked):
                 self._state.change(job, SaveAnswer(is_saved=True))

@@ -38,6 +38,8 @@ class Trials:
         run.platform = run.move_after = run.leaves_for = None
         below = placements_of(job.recorded)[:-1]
         is_unheard = not host.has_told_of(job.id) if host.in_touch else state.detector.is_in_grace()
+        if run.heard_at == -inf and not (host.in_touch or host.is_known_gone):  # it may be yet to find us
+            is_unheard |= state.detector.is_excused(host, None, host)
         if any(self._is_back(job, each) for each in below) or self._is_unsound(job, trial, instance, below):
             self._drop(job, host)
         elif ahead := next((each for each in below if self._is_parked_ahead(job, each)), None):
@@ -108,7 +110,9 @@ class Trials:
         state = self._state
         self._restoring.enter(job, RunPhase.SPECULATIVE)
         is_from_saved = trial.origin == job.record.checkpoint
-        if is_from_saved and not rival:
+        if state.is_alone:
+            self._saving.keep_drafts(job, trial.placement.epoch, host, instance)
+        elif is_from_saved and not rival:
             lost = job.recorded.runner and state.fleet.hosts[job.recorded.runner.host]
             why = reasons.fate_of(lost) if lost else ""
             state.change(

@@ -1,5 +1,6 @@
 """A controller's changes to a job. Every rule is checked again here, whatever the controller has checked."""
 
+from itertools import takewhile
 from typing import assert_never
 
 from msgspec.structs import replace
@@ -38,11 +39,14 @@ from tidepool.model.job import (
     Saved,
     SegmentReceipt,
     Stream,
+    Trial,
     beyond,
+    chain,
 )
 from tidepool.model.reasons import Reason
 from tidepool.model.site_messages import (
     Action,
+    CatchUp,
     Change,
     Claim,
     End,
@@ -104,6 +108,8 @@ class Changes:
             new = _held_if_asked(old, new)
             if old.state is JobState.HELD and new.state is JobState.RESTORING and family.room <= 0:
                 new = replace(new, state=JobState.QUEUED)  # a copy has turned up, but not its turn
+            if change.author and new.state not in FINAL_STATES:
+                new = line.lending_to(new, change.author)
             if is_oversized(new):
                 raise RefusedError("the record would be too large")
         except RefusedError as refusal:
@@ -134,6 +140,8 @@ class Changes:
                 return self._draft(record, action)
             case Claim():
                 return self._claim(record, spec, action)
+            case CatchUp():
+                return self._catch_up(record, spec, action.ahead)
             case SetHolders():
                 return self._set_holders(record, action)
             case Note():
@@ -169,13 +177,38 @@ class Changes:
         kept = self._abridged(record, draft.proposal) if draft.proposal else None
         return replace(line.with_draft(record, draft.checkpoint, at, kept), version=record.version + 1)
 
+    def _catch_up(self, record: JobRecord, spec: JobSpec, ahead: JobRecord) -> JobRecord:
+        new, lent = line.joined(record, ahead), record.lent
+        if new is record or new.last_epoch > max(
+            record.last_epoch, lent.first + line.LENT_EPOCHS - 1 if lent else 0
+        ):
+            raise RefusedError("the line has nothing new, or an epoch that was not lent")
+
+        def kept(draft: Proposal | None) -> Proposal | None:
+            return draft and self._abridged(record, draft)
+
+        def is_allowed(trial: Trial) -> bool:
+            host = self._directory.usable(trial.placement.host)
+            return host is not None and allows(spec.campuses, host.campus)
+
+        trials = [
+            replace(each, draft_proposal=kept(each.draft_proposal))
+            for each in takewhile(is_allowed, new.trials)
+        ]
+        new = line.with_trials(new, tuple(trials[: line.MOST_TRIALS]))
+        return replace(new, version=record.version + 1, draft_proposal=kept(new.draft_proposal))
+
     def _abridged(self, record: JobRecord, proposal: Proposal) -> Proposal | None:
         """With one receipt for each stream, so that the record stays small. None if it cannot be saved."""
+        shown, goal = beyond(record.output, proposal.receipts), proposal.output
+        if proposal.carries_output:
+            leading, goal = chain(record.output, shown, goal)
+            shown = tuple(leading)
         try:
-            self._check_chain(record, beyond(record.output, proposal.receipts), proposal.output)
+            self._check_chain(record, shown, goal)
         except RefusedError:
             return None
-        steps = ((each, record.output.head(each), proposal.output.head(each)) for each in Stream)
+        steps = ((each, record.output.head(each), goal.head(each)) for each in Stream)
         receipts = (self._signer.segment(record.id, *step, self._storage.series) for step in steps)
         return replace(proposal, receipts=beyond(record.output, receipts))
 
@@ -281,7 +314,7 @@ class Changes:
             raise RefusedError("that ticket has already been granted an epoch")
         if self._directory.is_drained(host):  # it may have been called empty
             raise RefusedError(f"{host.name} is drained")
-        placement = Placement(claim.host, claim.ticket, record.last_epoch + 1)
+        placement = Placement(claim.host, claim.ticket, line.next_epoch(record))
         if claim.on_trial:
             trial = claim.trial(placement)
             new = line.with_trial(record, trial, draft, self._clock.wall - claim.draft_age)

@@ -82,11 +82,10 @@ class Histories:
             else:
                 ended = replace(ended, ended="its trial start was not needed")
             instances[placement.epoch] = ended
-        origins = {each.placement: each.origin for each in trials_of(new)}
+        on_trial = {each.placement: each for each in trials_of(new)}
         for placement in placements_of(new):
-            origin = origins.get(placement, new.checkpoint)
-            started = instances.get(placement.epoch) or self._started(placement, origin, new)
-            instances[placement.epoch] = replace(started, on_trial=placement in origins)
+            started = instances.get(placement.epoch) or self._started(placement, on_trial.get(placement), new)
+            instances[placement.epoch] = replace(started, on_trial=placement in on_trial)
         self._store(new, list(instances.values()))
 
     def _ended(
@@ -132,9 +131,12 @@ class Histories:
         if self.encoded.pop(job, None):
             self._outbox.delete(Table.HISTORY.key(job))
 
-    def _started(self, placement: Placement, origin: Checkpoint | None, record: JobRecord) -> InstanceView:
-        host, number = self._directory.lines[placement.host], origin.number if origin else 0
-        started = InstanceView(placement.epoch, host.name, host.lab, host.campus, number, self._clock.wall)
+    def _started(self, placement: Placement, trial: Trial | None, record: JobRecord) -> InstanceView:
+        host, origin = self._directory.lines[placement.host], trial.origin if trial else record.checkpoint
+        at = min((trial and trial.started_at) or self._clock.wall, self._clock.wall)
+        started = InstanceView(
+            placement.epoch, host.name, host.lab, host.campus, origin.number if origin else 0, at
+        )
         return replace(started, from_draft=origin != record.checkpoint)
 
     def _store(self, record: JobRecord, instances: list[InstanceView]) -> None:
