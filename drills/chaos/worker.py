@@ -300,9 +300,10 @@ class Worker:
         parked = replace(note.parked, proposal=None)
         agent.tell(events.Parked(order.job, parked, copy) if copy else events.Unparked(*key))
         self._is_uploading = False
-        proposal = replace(
-            note.proposal, receipts=(await self._upload(order.epoch, state.lines, order.committed))[1]
-        )
+        proposal = note.proposal
+        if unsent:
+            _, receipts = await self._upload(order.epoch, state.lines, order.committed, in_full=True)
+            proposal = replace(proposal, receipts=receipts)
         if copy and key in agent.disk.written:
             agent.tell(events.Captured(*self._names, proposal, copy))
         else:
@@ -330,22 +331,19 @@ class Worker:
 
     async def _upload_end(self, order: effects.UploadEnd) -> None:
         agent, run = self._agent, self.run
-        output, receipts = await self._upload(order.epoch, run.lines, order.committed)
+        await self._upload(order.epoch, run.lines, order.committed)
         while await self._room(order.epoch) < run.program.results_size:
             agent.tell(events.ResultsRefused(*self._names, "its results do not fit"))
             await sleep(QUOTA_RETRY_SECONDS)
         has_run = run.origin or order.outcome.cause is not Cause.CANNOT_START  # or it has made no results
         await sleep(run.program.results_seconds if has_run else 0.0)
         await self._room(order.epoch)
-        while self._carried:
-            self.may_carry = False
-            await self._upload(order.epoch, run.lines, order.committed)
-        receipts = beyond(order.committed, self._receipts)
+        output, receipts = await self._upload(order.epoch, run.lines, order.committed, in_full=True)
         results = SIGNER.results(run.job, Bundle(digest_of(run.lines), run.program.results_size))
         agent.tell(events.EndUploaded(*self._names, Ending(order.outcome, output, receipts, results)))
 
     async def _upload(
-        self, epoch: int, lines: Lines, committed: Output
+        self, epoch: int, lines: Lines, committed: Output, *, in_full: bool = False
     ) -> tuple[Output, tuple[SegmentReceipt, ...]]:
         while self._is_uploading:
             await sleep(0.2)
@@ -353,7 +351,7 @@ class Worker:
         if fresh or self._carried:
             asking = self._agent.process.spawn(self._send, epoch, fresh)
             self._tasks.append(asking)
-            while self._is_uploading and not self.may_carry:
+            while self._is_uploading and (in_full or not self.may_carry):
                 self._may_go_on_uploading = Reply()
                 await self._may_go_on_uploading
             if self._is_uploading and fresh:

@@ -121,6 +121,7 @@ class Faults:
         self._servers.set_away(campus, bool(actions))
         if self._wires.set_cut_off(campus, Action.CUT_OFF in actions):
             self._transfers.break_cut_off()
+            self._servers.set_cut_off(campus, Action.CUT_OFF in actions)
             for desktop in self._on_campus(campus):
                 desktop.repace_vault()
 
@@ -173,8 +174,8 @@ class Faults:
         desktop.set_reclaimed(Action.RECLAIM in actions, cause)
         if Action.CUT_OFF in actions:
             cut = next(each for each in self._outages.on(desktop.name) if each.action is Action.CUT_OFF)
-            desktop.cut_off(cut.cause)  # its controller has lost the brokers too, and turns it away
-        elif was_paused:
+            desktop.cut_off(cut.cause)
+        if was_paused:
             self._connect(desktop)
         elif not desktop.connected:
             self._search(desktop)
@@ -234,8 +235,7 @@ class Faults:
 
     def _connect(self, desktop: Desktop) -> None:
         core, name, now = desktop.core, desktop.name, self._clock.now
-        is_deaf = desktop.paused_at is not None or Action.CUT_OFF in self._outages.actions(name)
-        if core is None or desktop.connected or is_deaf:
+        if core is None or desktop.connected or desktop.paused_at is not None:
             return
         desktop.rejoin()
         hello = replace(core.hello(1, 0, None, now), own_address=name)

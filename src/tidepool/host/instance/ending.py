@@ -43,11 +43,9 @@ async def upload_end(place: Workplace, order: effects.UploadEnd) -> Ending:
                 spec.work,
             )
         results = await _upload_results(place, order.epoch, packed, output)
-    while is_short:
-        place.spool.let_carry(False)  # the vault has just answered
+    if is_short:  # and the vault has just answered
         async with place.spool.turn:
-            receipts = await place.spool.hand_in(order.epoch, order.committed)
-            is_short = bool(place.spool.carried)
+            _, receipts = await place.spool.upload_in_full(order.epoch, None, order.committed)
     place.require_intact()
     outcome = _judge(order.outcome, missing)
     if not outcome.is_success:

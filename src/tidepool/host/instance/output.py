@@ -158,6 +158,13 @@ class Spool:
         self._receipts = list(beyond(committed, self._receipts))
         return self._uploaded, tuple(self._receipts)
 
+    async def upload_in_full(
+        self, epoch: int, positions: OutputPositions | None, committed: Output
+    ) -> tuple[Output, tuple[SegmentReceipt, ...]]:
+        """As `upload`, but it waits for the vault. With no `positions`, only for what is carried."""
+        await self._send(epoch, positions or OutputPositions(*map(self._uploaded_of, Stream)))
+        return self._uploaded, beyond(committed, self._receipts)
+
     def tail(self, stream: Stream, after: int) -> tuple[int, bytes]:
         """The last bytes past that offset of the job's whole stream, and where they begin. Blocks."""
         start = self._start.head(stream).length
@@ -174,23 +181,23 @@ class Spool:
             try:
                 async with asyncio.timeout(None) as waiting:
                     self._waiting = waiting
-                    await self._send_carried(epoch)
-                    await self._extend(epoch, Stream.STDOUT, positions.stdout)
-                    await self._extend(epoch, Stream.STDERR, positions.stderr)
-                    return
+                    return await self._send(epoch, positions)
             except TimeoutError:
                 if not waiting.expired():
                     raise
             finally:
                 self._waiting = None
+        return None
 
-    async def _send_carried(self, epoch: int) -> None:
+    async def _send(self, epoch: int, positions: OutputPositions) -> None:
         with self._uploads.of(sum(len(each.blob) for each in self.carried)) as pacer:
             for each in self.carried:
                 facts = self._job, epoch, each.stream, each.after, each.blob, self._uploaded, pacer
                 receipt = await with_retries(self._job, partial(self._vault.upload_segment, *facts))
                 self._receipts = sorted({*self._receipts, receipt}, key=lambda one: one.after.length)
                 self.carried = self.carried[1:]
+        await self._extend(epoch, Stream.STDOUT, positions.stdout)
+        await self._extend(epoch, Stream.STDERR, positions.stderr)
 
     async def _extend(self, epoch: int, stream: Stream, end: int) -> None:
         head, begin = self._uploaded.head(stream), self._uploaded_of(stream)

@@ -1,0 +1,93 @@
+"""A campus that cannot reach the brokers goes on protecting its jobs, and commits when it can."""
+
+import pytest
+from msgspec.structs import replace
+
+from drills.chaos.layout import grid
+from tests.chaos.scripted import Pool
+from tests.site.test_site_drafts import record
+from tidepool.model.job import Placement, Trial
+from tidepool.model.line import with_trials
+from tidepool.site.ahead import sealed
+
+
+def cut_off(pool, campus="north"):
+    pool.cut([node for node in (*pool.machines, *pool.controllers) if node.startswith(campus)])
+
+
+def lose_lab(pool, lab):
+    for machine in pool.machines.values():
+        if machine.desktop.lab == lab:
+            machine.power_off()
+
+
+def on_north(desktops, **options):
+    pool = Pool(desktops, **options)
+    return pool, pool.saved_job(campuses=("north",))
+
+
+@pytest.mark.parametrize("others", [[], grid("south", 3, 1)], ids=["only controller", "with a deputy"])
+def test_it_restores_a_lost_labs_job_from_a_recent_draft_and_the_output_appears_once(others):
+    pool, job = on_north([*grid("north", 5, 2), *others])
+    cut_off(pool)
+    pool.run(400)
+    before = record(pool, job)
+    for starts in (2, 3):
+        lost = pool.starts(job)[-1]
+        lose_lab(pool, lost.machine.desktop.lab)
+        pool.until(lambda starts=starts: len(pool.starts(job)) == starts, 15)
+        assert len(lost.lines) - len(pool.starts(job)[-1].began_with) <= 6
+        pool.run(60)
+    assert (record(pool, job).checkpoint, record(pool, job).output) == (before.checkpoint, before.output)
+    pool.heal()
+    pool.until(lambda: record(pool, job).epoch == pool.starts(job)[-1].epoch, 300)
+    pool.finish(job)
+    assert len(pool.starts(job)) == 3
+    instances = pool.leader.reports.history("ada", job).instances
+    assert [(each.on_trial, each.from_draft) for each in instances] == [(False, False), *[(False, True)] * 2]
+
+
+def test_a_job_that_ends_meanwhile_survives_the_loss_of_its_host():
+    pool, job = on_north(grid("north", 4, 2))
+    cut_off(pool)
+    pool.run(60)
+    pool.jobs_linger = False
+    pool.run(60)
+    pool.starts(job)[0].machine.power_off()
+    pool.run(60)
+    pool.heal()
+    pool.finish(job)
+    assert pool.oracle.output(record(pool, job)) == pool.starts(job)[0].lines
+
+
+def test_a_trial_is_discarded_if_another_campus_has_taken_the_job_over():
+    pool = Pool([*grid("north", 2, 3), *grid("south", 3, 1)])
+    south = [each for each in pool.machines.values() if each.desktop.campus == "south"]
+    for machine in south:
+        machine.lend(False)
+    pool.run(5)
+    job = pool.submit()
+    pool.until(lambda: pool.starts(job))
+    for machine in south:
+        machine.lend(True)
+    pool.until(lambda: any(each in south for each in pool.holders(job)), 300)
+    cut_off(pool)
+    pool.run(30)
+    pool.starts(job)[0].machine.power_off()
+    pool.until(lambda: record(pool, job).campus == "south" and len(pool.starts(job)) == 3, 600)
+    trial, successor = sorted(pool.starts(job)[1:], key=lambda run: run.machine in south)
+    assert trial.is_executing and trial.machine not in south
+    pool.heal()
+    pool.until(lambda: not trial.is_executing, 60)
+    pool.finish(job)
+    assert pool.oracle.output(record(pool, job)) == successor.lines
+
+
+def test_a_host_cannot_make_itself_a_trial():
+    pool, job = on_north(grid("north", 4, 1))
+    now, liar = record(pool, job), pool.holders(job)[0]
+    forged = with_trials(now, (Trial(Placement(liar.node, "forged", now.lent.first), now.checkpoint),))
+    holding = liar.agent.core.empty_holding(job)
+    liar.agent.link.send(replace(holding, copies=(now.checkpoint,), ahead=sealed(forged, "a guess")))
+    pool.run(5)
+    assert record(pool, job).last_epoch == 1
