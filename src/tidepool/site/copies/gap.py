@@ -52,7 +52,7 @@ class Gap:
         since = state.clock.now if copy.role is Role.REPLICA else job.save.safe_at
         if capture is None or copy.checkpoint != capture.proposal.checkpoint:
             size = min(job.size, (host.has_base(job.id) and job.pace.delta_size) or job.size)
-        elif host.can_send(job.id, copy.checkpoint):  # from its memory
+        elif host.can_send(job.id, copy.checkpoint) and not job.only_lends(host, copy.checkpoint):
             state.order(host, Persist(job.id, copy.checkpoint))
             state.clock.again_in(state.tuning.retry_seconds)
             return True

@@ -45,9 +45,8 @@ def could_be_saved_from(state: CampusState, job: Job, host: Host) -> bool:
 
 
 def keepers_of(state: CampusState, job: Job, draft: Capture) -> list[Host]:
-    """The hosts that could start from it. The instance that captured it can only send it."""
-    checkpoint, lost = draft.proposal.checkpoint, state.runner_of(job)
+    """The hosts that could start from it."""
+    checkpoint = draft.proposal.checkpoint
     if job.recorded.has_outlived(checkpoint) or checkpoint == job.record.checkpoint:
         return []
-    sources = state.sources(job, checkpoint)
-    return [host for host in sources if host is not lost or host.has_copy(job.id, checkpoint)]
+    return [host for host in state.sources(job, checkpoint) if not job.only_lends(host, checkpoint)]

@@ -67,8 +67,7 @@ class Candidates:
         keepers = keepers_of(state, job, draft)
 
         def is_unfit(host: Host) -> bool:
-            only_sends = host not in keepers and host.can_send(job.id, draft.proposal.checkpoint)
-            if only_sends or not host.knows_lines or no_better(host):
+            if job.only_lends(host, draft.proposal.checkpoint) or not host.knows_lines or no_better(host):
                 return True
             return not could_be_saved_from(state, job, host)
 
