@@ -23,7 +23,7 @@ from tidepool.model.fleet import HostState
 from tidepool.model.host_messages import News, Prepare, TurnAway, Welcome
 from tidepool.model.ids import JobId, submission_of
 from tidepool.model.job import FINAL_STATES, Cause, Checkpoint, JobRecord, JobState, Outcome, Placement
-from tidepool.model.line import LENT_EPOCHS
+from tidepool.model.line import LENT_EPOCHS, as_if_saved
 from tidepool.model.platforms import Platform
 from tidepool.model.reasons import Reason
 from tidepool.model.site_messages import Assign, Directory, JobNews, ToCampus
@@ -198,7 +198,8 @@ class Oracle:
         """A controller may go by what a host was. The host must then refuse, which `starting` sees to."""
         twins = [each for each in self._world.machines.values() if each.desktop.name == machine.desktop.name]
         known = (desktop for each in twins for desktop in (each.desktop, *each.former_desktops))
-        suits = any(self.can_start(order.record, desktop) for desktop in known)
+        record = as_if_saved(order.record, order.draft) if order.draft else order.record
+        suits = any(self.can_start(record, desktop) for desktop in known)
         self._require(suits, "platform", f"{order.job} was given to {machine.node}, which never suited it")
 
     def preparing(self, run: Run, order: Prepare) -> None:
