@@ -31,6 +31,7 @@ from drills.bench.trials import parser_of
 from tidepool.checkpoint.capture.held import Limits
 from tidepool.checkpoint.capture.native import address
 from tidepool.checkpoint.capture.tracker import Tracker
+from tidepool.checkpoint.restore.pinned import PinnedFiles
 from tidepool.checkpoint.store import CopyStore
 from tidepool.checkpoint.tables.arrays import PAGE, np
 from tidepool.checkpoint.virtual_files import Extract
@@ -112,12 +113,9 @@ class Agent:
         self._store.drop(JOB, checkpoint)
 
     async def digest(self, checkpoint: Checkpoint) -> bytes:
-        with ExitStack() as pin:
-            hasher, pinned = (
-                blake3(),
-                self._store.materialise_snapshot(JOB, checkpoint, self._folder / "out", pin),
-            )
-            for _, content in pinned.runs(FILE):
+        with self._store.pages(JOB, checkpoint) as pages:
+            hasher = blake3()
+            for _, content in PinnedFiles(pages).runs(FILE):
                 hasher.update(content)
         return hasher.digest()
 

@@ -3,6 +3,7 @@
 import asyncio
 import os
 import random
+from contextlib import nullcontext
 
 import msgspec
 import pytest
@@ -24,6 +25,7 @@ from tests.checkpoint.copy_helpers import (
 from tidepool.checkpoint import transfer
 from tidepool.checkpoint.disk.version import Table
 from tidepool.checkpoint.errors import BadCopy
+from tidepool.checkpoint.pages import PageSource
 from tidepool.checkpoint.restore.directory import restore
 from tidepool.checkpoint.tables.entries import MAX_ENTRIES, Entry, Kind
 from tidepool.checkpoint.tables.manifest import Document, Manifest
@@ -103,7 +105,7 @@ def test_a_mutated_manifest_is_refused_or_stays_inside_its_directory(runner, wor
             except BadCopy:
                 continue
             accepted += 1
-            restore(reader, tmp_path / "box/out")
+            restore(PageSource(reader, nullcontext), tmp_path / "box/out")
             remove_tree(tmp_path / "box/out")
     assert accepted > 20
     assert os.listdir(tmp_path / "box") == ["outside"]

@@ -24,6 +24,7 @@ from tidepool.checkpoint.capture.held import Limits
 from tidepool.checkpoint.capture.tracker import UNLIMITED, Tracker
 from tidepool.checkpoint.errors import BadCopy
 from tidepool.checkpoint.restore.bundled import BundledFiles, unless_virtual
+from tidepool.checkpoint.restore.pinned import PinnedFiles
 from tidepool.checkpoint.virtual_files import Extract
 from tidepool.files.items import inside
 from tidepool.files.pack import pack_whole
@@ -61,6 +62,12 @@ def content_of(virtual_files, name, start=0, stop=None):
     return bytes(whole)
 
 
+def laid_out(store, checkpoint, directory, stack):
+    pinned = PinnedFiles(stack.enter_context(store.pages(JOB, checkpoint)))
+    pinned.lay_out(directory)
+    return pinned
+
+
 def carry(store, state, extracts, number=1, base=None, limits=UNLIMITED):
     capture = tracker_of(store, state).capture(base, limits)
     capture.add_virtual_files(extracts)
@@ -90,7 +97,7 @@ def test_they_come_back_from_a_holder_and_from_an_export(runner, holder, state, 
             runner, state, extracts, number, base, rng.choice([UNLIMITED, Limits(MIB, spares_pause=False)])
         )
         push(runner, holder, base)
-        pinned = holder.materialise_snapshot(JOB, base, directory := tmp_path / f"back{number}", stack)
+        pinned = laid_out(holder, base, directory := tmp_path / f"back{number}", stack)
         assert describe(directory) == describe(state)
         packed = pack_whole(restored(holder, base, tmp_path))
         unpack(packed.bundle, packed.blob, unpacked := tmp_path / f"unpacked{number}", rename=unless_virtual)
@@ -114,7 +121,7 @@ def test_the_first_save_after_a_restore_is_a_delta(runner, state, tmp_path, stac
     pages = np.flatnonzero(np.arange(size // PAGE) % 37)
     extracts = {"memory/1": Extract(descriptor := file_of(stack, noise(size)), 2**43, 0, pages)}
     saved = carry(runner, state, extracts)
-    pinned = runner.materialise_snapshot(JOB, saved, tmp_path / "back", stack)
+    pinned = laid_out(runner, saved, tmp_path / "back", stack)
     tracker_of(runner, tmp_path / "back").adopt(pinned.manifest, None, pinned)
     os.pwrite(descriptor, b"changed", 5 * PAGE)
     capture = tracker_of(runner, tmp_path / "back").capture(saved)
@@ -125,7 +132,7 @@ def test_the_first_save_after_a_restore_is_a_delta(runner, state, tmp_path, stac
 def test_adopting_finds_rot_in_the_memory(runner, work, tmp_path, stack):
     saved = carry(runner, work, {"memory/1": Extract(file_of(stack, noise(8 * MIB)), 8 * MIB)})
     flip(tmp_path / "runner/jobs" / JOB / "pages", 5 * MIB)
-    pinned = runner.materialise_snapshot(JOB, saved, tmp_path / "back", stack)
+    pinned = laid_out(runner, saved, tmp_path / "back", stack)
     with pytest.raises(BadCopy):
         Tracker(JOB, tmp_path / "back", tmp_path).adopt(pinned.manifest, None, pinned)
     assert runner.versions(JOB) == ()
@@ -133,7 +140,7 @@ def test_adopting_finds_rot_in_the_memory(runner, work, tmp_path, stack):
 
 def test_a_candidates_memory_outlasts_its_copy(runner, work, tmp_path, stack):
     saved = carry(runner, work, {"memory/1": Extract(file_of(stack, noise(8 * MIB)), 8 * MIB)})
-    pinned = runner.materialise_snapshot(JOB, saved, tmp_path / "back", stack)
+    pinned = laid_out(runner, saved, tmp_path / "back", stack)
     runner.drop(JOB, saved)
     carry(runner, work, {"memory/1": Extract(file_of(stack, noise(8 * MIB, 1)), 8 * MIB)}, 2)
     runner.drop_job(JOB)
@@ -152,4 +159,4 @@ def test_a_candidates_memory_outlasts_its_copy(runner, work, tmp_path, stack):
 def test_anything_but_plain_files_among_them_is_refused(runner, work, tmp_path, stack, making):
     assert os.system(f"cd {work}; {making}") == 0
     with pytest.raises(TidepoolError, match="The snapshot is malformed"):
-        runner.materialise_snapshot(JOB, save(runner, work, 1), tmp_path / "back", stack)
+        laid_out(runner, save(runner, work, 1), tmp_path / "back", stack)

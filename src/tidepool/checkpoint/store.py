@@ -14,9 +14,9 @@ from tidepool.checkpoint.disk.job_store import JobStore, Standing
 from tidepool.checkpoint.disk.room import Room, Rooms, full_disk_as_no_room, unless_read_only
 from tidepool.checkpoint.disk.version import Reader
 from tidepool.checkpoint.errors import BadCopy, NoCopy
+from tidepool.checkpoint.pages import PageSource
 from tidepool.checkpoint.restore import comparing
 from tidepool.checkpoint.restore.directory import restore
-from tidepool.checkpoint.restore.pinned import PinnedFiles
 from tidepool.checkpoint.tables import spill
 from tidepool.checkpoint.tables.manifest import Manifest
 from tidepool.checkpoint.tree import throw_away, trash_of
@@ -162,27 +162,17 @@ class CopyStore:
         directory is the caller's to remove, as `tree.remove_tree` can.
         """
         job_store = self.existing_job_store(job)
-        with (
-            full_disk_as_no_room(),
-            job_store.open(checkpoint) as reader,
-            job_store.guarding(checkpoint),
-        ):
-            restore(reader, directory)
-            reader.watch.check()
+        with self.pages(job, checkpoint) as pages:
+            restore(pages, directory)
         job_store.credit(checkpoint)
-        return reader.manifest.extra
+        return pages.manifest.extra
 
-    def materialise_snapshot(
-        self, job: JobId, checkpoint: Checkpoint, directory: Path, pin: ExitStack
-    ) -> PinnedFiles:
-        """As `materialise`, but the virtual files stay here, not yet verified, until `pin` is closed."""
+    @contextmanager
+    def pages(self, job: JobId, checkpoint: Checkpoint) -> Iterator[PageSource]:
+        """They stay readable whatever is dropped. Reading one that is wrong sets the version aside."""
         job_store = self.existing_job_store(job)
-        reader = pin.enter_context(job_store.open(checkpoint))
-        pinned = PinnedFiles(reader, partial(job_store.guarding, checkpoint))
-        with full_disk_as_no_room(), job_store.guarding(checkpoint):
-            restore(reader, directory, pinned.entries)
-            reader.watch.check()
-        return pinned
+        with job_store.open(checkpoint) as reader:
+            yield PageSource(reader, partial(job_store.guarding, checkpoint))
 
     def is_packed_as(self, job: JobId, checkpoint: Checkpoint, entries: list[bundle.Entry]) -> bool:
         """Whether a bundle with that index is the version. Raises as `materialise` does."""

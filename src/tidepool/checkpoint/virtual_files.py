@@ -8,19 +8,22 @@ from __future__ import annotations
 
 import os
 from abc import ABC, abstractmethod
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from typing import TypeAlias, TypeVar
 
 import msgspec
 
 from tidepool.checkpoint.disk.pages import write_all
-from tidepool.checkpoint.tables.arrays import Array
+from tidepool.checkpoint.tables.arrays import Array, equal_runs, np
+from tidepool.checkpoint.tables.spans import Spans
 from tidepool.model.errors import Code, TidepoolError
 
 T = TypeVar("T")
 FOLDERS = ("attributes", "host", "memory")
 Pieces: TypeAlias = Sequence[tuple[int, bytes]]  # of a file, each with its offset, in order
+Take: TypeAlias = Callable[[Spans, Array], object]  # some runs of a file, and their bytes end to end
+_GAP_BYTES = 16 * 2**20  # runs that are closer than this are read together
 
 
 @dataclass(frozen=True)
@@ -55,6 +58,13 @@ class VirtualFiles(ABC):
             if first < last:
                 self.bytes_read += last - first
                 yield first, content[first - offset : last - offset]
+
+    def deliver(self, name: str, wanted: Spans, take: Take) -> None:
+        """Hands over what is not zeros among those bytes, and maybe more, on any threads, in any order."""
+        clusters = np.cumsum(np.append(False, wanted[1:, 0] - wanted[:-1, 1] > _GAP_BYTES)[: len(wanted)])
+        for first, last in equal_runs(clusters):
+            for offset, content in self.runs(name, max(int(wanted[first, 0]), 0), int(wanted[last - 1, 1])):
+                take(np.array([[offset, offset + len(content)]]), np.frombuffer(content, np.uint8))
 
     def decode(self, name: str, kind: type[T], most_bytes: int) -> T:
         """Reads a file that is msgpack."""

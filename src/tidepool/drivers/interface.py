@@ -113,6 +113,9 @@ class Launch:
     on_waiting: Callable[[Awaited], object] = bool  # for what outlives the command, at each change
     on_restart: Callable[[], object] = int  # after exit 85, under snapshots
     virtual_files: VirtualFiles | None = None  # of the snapshot in `directory`, until the first event
+    # For a launch with virtual files and no `epoch` yet. The driver awaits it once the job is whole, and runs
+    # none of the job until it has returned, with `epoch` set.
+    await_epoch: Callable[[], Awaitable[object]] | None = None
 
 
 @dataclass(frozen=True)

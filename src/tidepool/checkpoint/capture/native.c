@@ -112,6 +112,10 @@ static uint64_t anchor_at(const char *bytes) {
     return (sum ^ sum >> 29) * 0x9E3779B97F4A7C15u;
 }
 
+void anchors(const char *pages, const int64_t *wanted, size_t count, uint64_t *found) {
+    for (size_t i = 0; i < count; i++) found[i] = anchor_at(pages + wanted[i] * PAGE);
+}
+
 /* Sorted anchors, and a sieve with a bit for the top `bits` of each. */
 typedef struct { const uint64_t *sorted; uint64_t count; const uint8_t *sieve; uint64_t bits; } Anchors;
 

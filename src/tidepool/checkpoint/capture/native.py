@@ -73,6 +73,7 @@ def calls() -> ctypes.CDLL:
     loaded = ctypes.CDLL(str(library()), use_errno=True)
     loaded.fingerprint.argtypes = c_void_p, c_void_p, c_size_t, c_void_p
     loaded.fingerprint_in.argtypes = c_void_p, c_int, c_void_p, c_size_t, c_void_p
+    loaded.anchors.argtypes = c_void_p, c_void_p, c_size_t, c_void_p
     loaded.find_anchors.argtypes = c_void_p, c_size_t, c_void_p, c_void_p, c_size_t
     loaded.gather.argtypes = c_void_p, c_void_p, c_size_t, c_void_p
     loaded.read_slots.argtypes = (
@@ -106,6 +107,13 @@ def check(error: int) -> None:
 def address(array: Array) -> int:
     assert array.flags.c_contiguous
     return array.ctypes.data
+
+
+def anchors(pages: Array, wanted: Array) -> Array:
+    """Of the pages with those indices."""
+    wanted, found = np.ascontiguousarray(wanted, np.int64), np.empty(len(wanted), np.uint64)
+    calls().anchors(address(pages), address(wanted), len(wanted), address(found))
+    return found
 
 
 class Key:

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import os
 import threading
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
 from math import inf
@@ -27,9 +27,11 @@ from tidepool.checkpoint.capture.sealed import Ancestor, SealedCapture
 from tidepool.checkpoint.disk.pages import write_all
 from tidepool.checkpoint.disk.room import full_disk_as_no_room
 from tidepool.checkpoint.errors import NoCopy, TooLarge
+from tidepool.checkpoint.pages import PageSource
+from tidepool.checkpoint.restore.imprinting import Imprinting
 from tidepool.checkpoint.restore.pinned import PinnedFiles
 from tidepool.checkpoint.tables import spill
-from tidepool.checkpoint.tables.arrays import PAGE, Array, np, to_flags
+from tidepool.checkpoint.tables.arrays import BLOCK_PAGES, PAGE, Array, np, to_flags
 from tidepool.checkpoint.tables.entries import NewEntries, require_fits
 from tidepool.checkpoint.tables.manifest import (
     MAX_EXTRA_BYTES,
@@ -109,6 +111,18 @@ class Tracker:
             ):
                 imprint = Imprint(manifest, capture.prints, blocks.rows)
                 self.advance(imprint, [], Holding(self.held, blocks.slots), is_small)
+
+    def follow(self, pages: PageSource, wire_bytes: int | None = None) -> Callable[[], None]:
+        """As `adopt`, from the pages as a restore reads them. Call the result once it has read them all."""
+        imprinting = Imprinting(manifest := pages.manifest, self.key)
+        pages.on_read = imprinting.take
+
+        def finish() -> None:
+            self.outlook.packing = min(wire_bytes / max(manifest.page_bytes, 1), 1.0) if wire_bytes else 1.0
+            nothing = Holding(self.held, np.zeros((len(manifest), BLOCK_PAGES), np.uint32))
+            self.advance(imprinting.finish(), [], nothing, is_kept=False)
+
+        return finish
 
     def needs(self, directory_bytes: int) -> tuple[int, int]:
         """The memory that the next capture is likely to need, and the most that it could make use of."""

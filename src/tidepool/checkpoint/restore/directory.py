@@ -14,7 +14,9 @@ from pathlib import Path
 from typing import TypeAlias
 
 from tidepool.checkpoint.disk.pages import write_all, write_pages
-from tidepool.checkpoint.disk.version import READ_PAGES, Reader
+from tidepool.checkpoint.disk.room import full_disk_as_no_room
+from tidepool.checkpoint.disk.version import READ_PAGES
+from tidepool.checkpoint.pages import MOST_THREADS, PageSource
 from tidepool.checkpoint.tables.arrays import PAGE, Array, in_parallel, np
 from tidepool.checkpoint.tables.entries import Entry, Kind
 from tidepool.checkpoint.tables.manifest import Manifest
@@ -22,14 +24,14 @@ from tidepool.checkpoint.tree import remove_tree
 from tidepool.files.cursor import Cursor, set_attributes
 from tidepool.model.errors import Code, TidepoolError
 
-_THREADS = 2  # one hashes while the other writes; the kernel lets only one write to a file at a time
 _CREATE = os.O_WRONLY | os.O_CREAT | os.O_EXCL | os.O_NOFOLLOW
 Fill: TypeAlias = Callable[[int, int, Entry, int], None]  # takes a new file, its index, entry and first row
 
 
-def restore(reader: Reader, directory: Path, left_out: Container[int] = ()) -> None:
+def restore(pages: PageSource, directory: Path, left_out: Container[int] = ()) -> None:
     """`left_out` are entries, by index, with all that lies under them."""
-    build(reader.manifest, _Content(reader).fill, directory, left_out)
+    with full_disk_as_no_room(), pages.guarding():
+        build(pages.manifest, _Content(pages).fill, directory, left_out)
 
 
 def build(manifest: Manifest, fill: Fill, directory: Path, left_out: Container[int]) -> None:
@@ -102,9 +104,9 @@ class _Builder:
 
 
 class _Content:
-    def __init__(self, reader: Reader) -> None:
-        self._reader = reader
-        self._manifest = reader.manifest
+    def __init__(self, pages: PageSource) -> None:
+        self._pages = pages
+        self._manifest = pages.manifest
         self._ahead: dict[int, memoryview] = {}  # verified content of small files to come, by row
 
     def fill(self, descriptor: int, index: int, entry: Entry, first: int) -> None:
@@ -112,17 +114,17 @@ class _Content:
             write_all(descriptor, self._small_content(first)[: entry.size], 0)
         else:
             os.ftruncate(descriptor, entry.size)
-            batches = self._reader.batches(np.arange(first, first + entry.rows))
-            in_parallel(partial(self._write_rows, descriptor, entry.size), batches, _THREADS)
+            batches = self._pages.batches(np.arange(first, first + entry.rows))
+            in_parallel(partial(self._write_rows, descriptor, entry.size), batches, MOST_THREADS)
 
     def _write_rows(self, descriptor: int, size: int, rows: Array) -> None:
-        write_pages(descriptor, size, self._manifest.page_places(rows), self._reader.read(rows))
+        write_pages(descriptor, size, self._manifest.page_places(rows), self._pages.read(rows))
 
     def _small_content(self, row: int) -> memoryview:
         if row not in self._ahead:
             rows = np.arange(row, min(row + READ_PAGES, len(self._manifest)))
-            rows = self._reader.batches(rows)[0]
-            content = self._reader.read(rows).reshape(-1).data
+            rows = self._pages.batches(rows)[0]
+            content = self._pages.read(rows).reshape(-1).data
             stops = (np.cumsum(self._manifest.page_counts[rows]) * PAGE).tolist()
             self._ahead = {
                 each: content[start:stop]

@@ -3,14 +3,16 @@
 from __future__ import annotations
 
 import os
-from collections.abc import Callable, Iterator
-from contextlib import AbstractContextManager
+from collections.abc import Iterator
+from pathlib import Path
 
-from tidepool.checkpoint.disk.version import Reader
-from tidepool.checkpoint.tables.arrays import BLOCK, PAGE, Array, consecutive_runs, np
+from tidepool.checkpoint.pages import MOST_THREADS, PageSource
+from tidepool.checkpoint.restore.directory import restore
+from tidepool.checkpoint.tables.arrays import BLOCK, PAGE, Array, consecutive_runs, in_parallel, np
 from tidepool.checkpoint.tables.entries import Kind
 from tidepool.checkpoint.tables.manifest import Manifest
-from tidepool.checkpoint.virtual_files import FOLDERS, VirtualFiles, malformed
+from tidepool.checkpoint.tables.spans import Spans, pages_of, spans_of
+from tidepool.checkpoint.virtual_files import FOLDERS, Take, VirtualFiles, malformed
 
 
 class ListedFiles(VirtualFiles):
@@ -36,24 +38,36 @@ class ListedFiles(VirtualFiles):
 
 
 class PinnedFiles(ListedFiles):
-    """They stay readable while the reader is open, whatever the store drops."""
+    def __init__(self, pages: PageSource) -> None:
+        super().__init__(pages.manifest)
+        self._pages, self.read = pages, pages.read
 
-    def __init__(self, reader: Reader, guarding: Callable[[], AbstractContextManager[None]]) -> None:
-        super().__init__(reader.manifest)
-        self._reader, self._guarding = reader, guarding
+    def lay_out(self, directory: Path) -> None:
+        """Writes all else."""
+        restore(self._pages, directory, self.entries)
 
-    def read(self, rows: Array) -> Array:
-        with self._guarding():
-            pages = self._reader.read(rows)
-            self._reader.watch.check()
-        return pages
+    def deliver(self, name: str, wanted: Spans, take: Take) -> None:
+        def deliver(rows: Array) -> None:
+            pages, runs = self.read(rows), spans_of(self.manifest.page_places(rows)) * PAGE
+            self.bytes_read += pages.nbytes
+            take(runs, pages.reshape(-1))
+
+        in_parallel(deliver, self._batches(name, wanted), MOST_THREADS)
 
     def _runs_over(self, name: str, start: int, stop: int) -> Iterator[tuple[int, memoryview]]:
-        rows = self.rows[name]
-        positions = self.manifest.positions[rows[0] : rows[-1] + 1] if len(rows) else rows
-        first, last = positions.searchsorted(np.array([start // BLOCK, -(-stop // BLOCK)], positions.dtype))
-        for some in self._reader.batches(rows[first:last]):
+        for some in self._batches(name, np.array([[start, stop]])):
             places = self.manifest.page_places(some)
             pages = self.read(some)
             for begin, end in consecutive_runs(places):
                 yield int(places[begin]) * PAGE, pages[begin:end].reshape(-1).data
+
+    def _batches(self, name: str, wanted: Spans) -> list[Array]:
+        """Of the file's rows that have any of those bytes."""
+        size, rows = self._size(name), self.rows[name]
+        if not (len(rows) and len(wanted)):
+            return []
+        positions = self.manifest.positions[rows[0] : rows[-1] + 1]
+        blocks = (wanted.clip(0, size) + np.array([0, BLOCK - 1])) // BLOCK
+        spans = positions.searchsorted(blocks.astype(positions.dtype))
+        spans[1:, 0] = np.maximum(spans[1:, 0], spans[:-1, 1])
+        return self._pages.batches(rows[pages_of(spans)])

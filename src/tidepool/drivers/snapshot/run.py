@@ -32,10 +32,15 @@ class SnapshotRun(Run):
         started: asyncio.Event,
         tails: Logs,
         before_start: Callable[[int], Awaitable[None]],
+        on_whole: Callable[[], object],
     ) -> None:
-        """It sets `started` once the job runs, whether afresh or restored."""
+        """It sets `started` once the job runs, whether afresh or restored.
+
+        A restored job waits from `on_whole` until `let_run`.
+        """
         super().__init__(command, launch, cgroup)
         self._started, self._tails, self._on_ready = started, tails, before_start
+        self._on_whole = on_whole
         self._answer: asyncio.Future[tuple[str, str]] | None = None
         self._has_ended = self._is_signalled = self._is_dumping = False
 
@@ -56,6 +61,10 @@ class SnapshotRun(Run):
             kind = text = ""
         self._is_held = kind in _WHILE_HELD
         return kind, text
+
+    def let_run(self) -> None:
+        with suppress(OSError):
+            self._reports.send(b"%d" % self._launch.epoch)
 
     def tell_of_unparking(self) -> None:
         """After a restore. Until then the threads' registers were the agent's to put back."""
@@ -128,6 +137,8 @@ class SnapshotRun(Run):
             self._code = int(text)
         elif kind == "too_late":
             self._answer_no_more()
+        elif kind == "whole":
+            self._on_whole()
         elif kind == "started":
             self._started.set()
         elif not super()._take_in(kind, text):

@@ -58,6 +58,7 @@ class SnapshotSandbox(Life[SnapshotRun]):
         self._rehearses = bool(launch.virtual_files and launch.virtual_files.is_hollow)
         self._progress: Progress | None = None
         self._started = asyncio.Event()
+        self._waiting: asyncio.Task[None] | None = None  # for the right to run
         self._life.add_done_callback(lambda _: self._started.set())
 
     async def started(self) -> None:
@@ -247,19 +248,29 @@ class SnapshotSandbox(Life[SnapshotRun]):
             return Outcome(Cause.LOST, detail=f"the host could not keep its logs' earlier lines: {error}")
 
     async def _run_once(self) -> Outcome:
+        if not (self._restores or self._started.is_set()):
+            await self._await_epoch()
         channels = self._open_channels()
         try:
             with await asyncio.to_thread(self._command, self._host_name, channels.job_ends) as command:
                 if self._verdict:
                     return self._verdict
                 self._run = SnapshotRun(
-                    command, self._launch, self._cgroup, self._started, self._logs, self._before_start
+                    command,
+                    self._launch,
+                    self._cgroup,
+                    self._started,
+                    self._logs,
+                    self._before_start,
+                    self._when_whole,
                 )
                 outcome = self._memory.explained(await self._watch(self._run))
         except NoEngine as error:
             return Outcome(Cause.HOST_FAULT, detail=str(error))
         finally:
             self._run = self._channels = None
+            if self._waiting:
+                self._waiting.cancel()
             await asyncio.to_thread(channels.close)
         if outcome.cause is Cause.EXITED:
             await asyncio.to_thread(plan.clear_image, self._launch.directory)
@@ -268,6 +279,24 @@ class SnapshotSandbox(Life[SnapshotRun]):
         elif outcome != REHEARSED:
             self._check_host()
         return outcome
+
+    def _when_whole(self) -> None:
+        async def let_run() -> None:
+            await self._await_epoch()
+            if self._run and not self._verdict:
+                self._run.let_run()
+
+        self._waiting = asyncio.create_task(let_run())
+
+    async def _await_epoch(self) -> None:
+        """Or the sandbox's end."""
+        if self._launch.await_epoch:
+            waits = asyncio.ensure_future(self._launch.await_epoch()), asyncio.create_task(self._go_on.wait())
+            try:
+                await asyncio.wait(waits, return_when=asyncio.FIRST_COMPLETED)
+            finally:
+                for each in waits:
+                    each.cancel()
 
     def _command(self, saved_name: str, output: list[int]) -> bubblewrap.Command:
         return bubblewrap.Command(self._bwrap, self._launch, output, self._plan(saved_name))
@@ -291,5 +320,7 @@ class SnapshotSandbox(Life[SnapshotRun]):
 
     def _check_progress(self, run: SnapshotRun) -> Outcome | None:
         if not (self._restores and self._progress and (virtual_files := self._launch.virtual_files)):
+            return None
+        if self._waiting and not self._waiting.done():
             return None
         return self._progress.check(run.pids(), virtual_files.bytes_read, self._memory.is_filling)

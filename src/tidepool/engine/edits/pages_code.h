@@ -1,4 +1,4 @@
-/* Part of mem.c. A dump tells the agent where pages are, and a restore has the agent send them. */
+/* Part of mem.c. A dump tells the agent where pages are, and a restore has the agent write them. */
 #include <sys/shm.h>
 #include <sys/socket.h>
 #include <sys/un.h>
@@ -14,7 +14,7 @@
 #define PAGES_LONGEST_SHARED (256UL << 30) /* every page of a shared mapping is asked about */
 
 enum { MAPPING_OF_FILE = 1, MAPPING_WHOLE = 2, MAPPING_PLAIN = 4, MAPPING_HERITABLE = 8 };
-enum { STEP_END, STEP_DATA, STEP_ZERO, STEP_DROP, STEP_HUGE };
+enum { STEP_END, STEP_DATA, STEP_ZERO, STEP_DROP, STEP_OPEN };
 
 struct pages_request { uint64_t kind, id, device, pid, size; };
 struct pages_mapping { uint64_t start, end, flags; };
@@ -232,7 +232,7 @@ int pages_give_detached_segments(void)
 	return 0;
 }
 
-/* The restore. Each process writes its own pages, so they are charged to the job. */
+/* The restore. Whoever writes a page into a process, it is charged to the job. */
 
 static int pages_begin(struct pages_reply *reply, int kind, uint64_t id, uint64_t device)
 {
@@ -258,13 +258,17 @@ static int pages_write(int line, int file, uint64_t offset, uint64_t length)
 	return 0;
 }
 
-/* Huge pages are otherwise off, or one stray page would take 2 MiB. */
-static int pages_make_huge(char *at, uint64_t length)
+/* Tells the agent where each mapping lies for now, and leaves the writing to it until the next step.
+ * Huge pages are off unless it asks for them, or one stray page would take 2 MiB. */
+static int pages_open(struct pages_reply *reply, bool allows_huge)
 {
-	prctl(PR_SET_THP_DISABLE, 0, 0, 0, 0);
-	for (uint64_t done = 0; done < length; done += PAGES_HUGE)
-		*(volatile char *)(at + done) = 0;
-	return prctl(PR_SET_THP_DISABLE, 1, 0, 0, 0);
+	const char *places = (const char *)reply->places;
+
+	prctl(PR_SET_THP_DISABLE, !allows_huge, 0, 0, 0);
+	for (ssize_t sent, size = reply->count * sizeof(*reply->places); size; size -= sent, places += sent)
+		if ((sent = TEMP_FAILURE_RETRY(send(reply->socket, places, size, MSG_NOSIGNAL))) < 0)
+			return -1;
+	return 0;
 }
 
 /* Carries out the agent's steps, in the mappings' places or else in a file. */
@@ -290,7 +294,7 @@ static int pages_finish(struct pages_reply *reply, int file)
 		else if (step.what == STEP_DROP)
 			failed = madvise(at, step.length, MADV_DONTNEED);
 		else
-			failed = pages_make_huge(at, step.length);
+			failed = pages_open(reply, step.length);
 		if (failed)
 			return pages_fail("put the saved pages back");
 	}

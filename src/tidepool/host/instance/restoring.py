@@ -7,7 +7,9 @@ from functools import partial
 from pathlib import Path
 
 from tidepool.checkpoint import extra
+from tidepool.checkpoint.capture.outlook import SMALL_BYTES
 from tidepool.checkpoint.capture.tracker import Tracker
+from tidepool.checkpoint.restore import directory
 from tidepool.checkpoint.restore.pinned import PinnedFiles
 from tidepool.checkpoint.virtual_files import VirtualFiles
 from tidepool.drivers.interface import Source
@@ -19,38 +21,46 @@ from tidepool.tasks import in_thread
 QUICK_SECONDS = 2.0
 
 
-async def restore(place: Workplace, track: Callable[[], Awaitable[Tracker]]) -> None:
-    """Restores the record's saved checkpoint from the host's own copy.
+async def restore(place: Workplace, track: Callable[[], Awaitable[Tracker]]) -> Callable[[], None]:
+    """Lays out the record's saved checkpoint from the host's own copy.
 
-    The tracker adopts the state before the job starts, while it is still exactly its checkpoint.
+    A snapshot's memory is read as its processes are made. The result then verifies the rest, and blocks.
     """
     adapter, saved = place.services.adapter, place.order.record.saved
     assert saved is not None
-    pinned: PinnedFiles | None = None
-
-    async def unpack(directory: Path) -> None:
-        await in_thread(adapter.store.materialise, place.job, saved.checkpoint, directory)
-
-    async def unpack_snapshot(directory: Path) -> VirtualFiles:
-        nonlocal pinned
-        pin = ExitStack()
-        place.restoring.enter_context(adapter.noticing_damage(place.job))
-        place.restoring.push_async_callback(in_thread, pin.close)
-        pinned = await in_thread(
-            adapter.store.materialise_snapshot, place.job, saved.checkpoint, directory, pin
+    pin = ExitStack()
+    place.restoring.enter_context(adapter.noticing_damage(place.job))
+    place.restoring.push_async_callback(in_thread, pin.close)
+    pages = await in_thread(pin.enter_context, adapter.store.pages(place.job, saved.checkpoint))
+    if extra.decode(pages.manifest.extra) != (place.order.record.output, saved.platform):
+        raise TidepoolError(
+            Code.INVALID, "The saved checkpoint does not go with the committed output, or with its kind."
         )
+    if place.order.draft:
+        place.spool.carried = extra.carried(pages.manifest.extra)
+    tracker, pinned = await track(), None
+    # A small state is kept in memory, as the base of its next delta.
+    is_small = pages.manifest.page_bytes <= SMALL_BYTES
+    adopt = None if is_small else await in_thread(tracker.follow, pages, saved.size)
+
+    async def unpack(into: Path) -> None:
+        await in_thread(directory.restore, pages, into)
+
+    async def unpack_snapshot(into: Path) -> VirtualFiles:
+        nonlocal pinned
+        pinned = await in_thread(PinnedFiles, pages)
+        await in_thread(pinned.lay_out, into)
         return pinned
 
-    with adapter.noticing_damage(place.job):
-        manifest = await in_thread(adapter.store.manifest, place.job, saved.checkpoint)
-        if extra.decode(manifest.extra) != (place.order.record.output, saved.platform):
-            raise TidepoolError(
-                Code.INVALID, "The saved checkpoint does not go with the committed output, or with its kind."
-            )
-        if place.order.draft:
-            place.spool.carried = extra.carried(manifest.extra)
-        if await _restore_from(place, Source(saved.platform, unpack, unpack_snapshot)):
-            await in_thread((await track()).adopt, manifest, saved.size, pinned)
+    def finish() -> None:
+        pages.read_rest()
+        if adopt and is_as_saved:
+            adopt()
+
+    is_as_saved = await _restore_from(place, Source(saved.platform, unpack, unpack_snapshot))
+    if is_small and is_as_saved:
+        await in_thread(tracker.adopt, pages.manifest, saved.size, pinned)
+    return finish
 
 
 async def resume(place: Workplace) -> None:
@@ -58,8 +68,8 @@ async def resume(place: Workplace) -> None:
     inputs, order, origin = place.services.inputs, place.order, place.order.spec.resume
     assert origin is not None
 
-    async def unpack_snapshot(directory: Path) -> VirtualFiles:
-        return await place.restoring.enter_async_context(inputs.snapshot(order, origin.bundle, directory))
+    async def unpack_snapshot(into: Path) -> VirtualFiles:
+        return await place.restoring.enter_async_context(inputs.snapshot(order, origin.bundle, into))
 
     await _restore_from(place, Source(origin.platform, partial(inputs.unpack, order), unpack_snapshot))
 
@@ -73,7 +83,7 @@ async def _restore_from(place: Workplace, source: Source) -> bool:
 
 @contextmanager
 def showing_restore(place: Workplace) -> Iterator[None]:
-    """Reports a start's restore once it is slow. Showing each quick one would cost two ledger writes."""
+    """Reports that a restored job is slow to be let go. Showing each would cost two ledger writes."""
     is_shown = False
 
     def show(is_so: bool) -> None:

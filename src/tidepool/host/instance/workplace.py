@@ -77,6 +77,18 @@ class Workplace:
         self.restoring = AsyncExitStack()  # keeps the virtual files readable
         self.borrowed.push_async_exit(self.restoring)
 
+    @property
+    def origin(self) -> int:
+        """The number of the checkpoint that it starts from, or 0."""
+        origin = self.order.record.checkpoint or self.order.spec.resume
+        return origin.number if origin else 0
+
+    @property
+    def has_ended(self) -> bool:
+        """Whether that holds the job's end, so that nothing is to run."""
+        saved, resume = self.order.record.saved, self.order.spec.resume
+        return bool(saved.end if saved else resume and resume.is_end)
+
     async def make_directory(self, memory_room: int) -> None:
         """Makes it in memory if the core has set some aside, and no write there can be refused."""
         await in_thread(self.folder.mkdir, parents=True)
@@ -112,12 +124,11 @@ class Workplace:
 
     def launch(self, epoch: int) -> Launch:
         record = self.order.record
-        origin = record.checkpoint or self.order.spec.resume
         return Launch(
             job=self.job,
             task=task_of(self.job),
             epoch=epoch,
-            checkpoint=origin.number if origin else 0,
+            checkpoint=self.origin,
             spec=self.order.spec,
             limits=record.needs,
             directory=self.directory,

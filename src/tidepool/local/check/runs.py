@@ -346,7 +346,8 @@ class Runner:
         began = time.monotonic()
         if self._subject.spec.snapshots:
             self._pin.close()
-            self._pinned = store.materialise_snapshot(JOB, saved.sealed.checkpoint, directory, self._pin)
+            self._pinned = PinnedFiles(self._pin.enter_context(store.pages(JOB, saved.sealed.checkpoint)))
+            self._pinned.lay_out(directory)
             make_state(directory, self._pinned)
             run.restores.append(Restored(saved, time.monotonic() - began, ()))
             return

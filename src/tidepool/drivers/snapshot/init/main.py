@@ -91,6 +91,14 @@ def is_told_to_start_again() -> bool:
     return bool(request)
 
 
+def await_epoch(environment: "dict[str, str]") -> None:
+    """A restored job waits for its right to run. A command that starts again is told the epoch."""
+    init.report("whole")
+    if not (epoch := os.read(0, 64)):
+        os._exit(0)
+    environment["TIDEPOOL_EPOCH"] = epoch.decode()
+
+
 def serve(snapshots: Snapshots, exits: Exits, reads: DiskReads) -> None:
     """Answers "dump" with "held" or "declined". While the job is held, "still" is echoed until "resume"."""
 
@@ -170,7 +178,7 @@ def main(
             watchers += snapshots.watchers()
             snapshots.restore(
                 traps.listen(identity.shim, identity.places, watchers, exits, bool(identity.raw_shift)),
-                rehearses,
+                partial(init.end, "rehearsed") if rehearses else partial(await_epoch, environment),
             )
     except criu.Crashed as error:
         _give_up(f"cannot_restore the engine ended with {error}")

@@ -4,7 +4,6 @@ import fcntl
 import json
 import os
 
-from tidepool.drivers.sandbox.init import supervision
 from tidepool.drivers.snapshot.init import privileges
 from tidepool.drivers.snapshot.init.criu import Criu, Failed
 from tidepool.drivers.snapshot.init.job import Job, read, write
@@ -79,7 +78,10 @@ class Snapshots:
     def watchers(self) -> "list[Watcher]":
         return [each for part in self._parts for each in part.watchers(self._records["parts"].get(part.name))]
 
-    def restore(self, under_filter: "Callable[[Callable[[], int]], int]", rehearses: bool) -> None:
+    def restore(
+        self, under_filter: "Callable[[Callable[[], int]], int]", when_whole: "Callable[[], object]"
+    ) -> None:
+        """The job runs once `when_whole` returns."""
         self._criu.under_filter, self._is_restored = under_filter, True
         records, self._records = self._records, {}
 
@@ -91,8 +93,7 @@ class Snapshots:
             for part in self._parts:
                 part.restore(job, records["parts"].get(part.name))
             write(LAST_PID, int(records["last_pid"]))
-            if rehearses:
-                supervision.end("rehearsed")
+            when_whole()
 
         for part in self._parts:
             part.prepare(self._criu.image, records["parts"].get(part.name))

@@ -1,70 +1,86 @@
-"""Sends a checkpoint's memory to the processes that CRIU is restoring, a few megabytes at a time."""
+"""Writes a checkpoint's memory into the processes that CRIU is restoring, on several threads."""
 
 from __future__ import annotations
 
 import socket
-from bisect import bisect_right
-from collections.abc import Iterable, Iterator
-from functools import cached_property
+from collections.abc import Iterable
+from functools import cached_property, partial
 from pathlib import Path
 
 from tidepool.checkpoint.tables.arrays import PAGE, Array, equal_runs, np
+from tidepool.checkpoint.tables.spans import Spans, overlaps
 from tidepool.checkpoint.virtual_files import VirtualFiles, malformed
 from tidepool.drivers.snapshot.memory import index
-from tidepool.drivers.snapshot.memory.index import FAMILY_PAGES, WINDOW_PAGES, Spans, decode, file_name, union
+from tidepool.drivers.snapshot.memory.index import FAMILY_PAGES, WINDOW_PAGES, decode, file_name, union
 from tidepool.drivers.snapshot.memory.inheritance import Change, Inheritance
+from tidepool.drivers.snapshot.memory.peer import Peer
 from tidepool.drivers.snapshot.memory.wire import MAPPING, STEP, Kind, Request, Server, Step
 
 _BUFFER_BYTES = 2**17
-_GAP_PAGES = 4096  # shared pages that are closer than this are read together
-
-
-class _Areas:
-    """Spans in bytes."""
-
-    def __init__(self, spans: Spans, unit: int = PAGE) -> None:
-        self.starts, self.stops = ([edge * unit for edge in edges] for edges in spans.T.tolist())
-
-    def overlaps(self, start: int, stop: int) -> Iterator[tuple[int, int, int]]:
-        """Each area that has some of that range, and which part."""
-        at = bisect_right(self.stops, start)
-        while at < len(self.starts) and self.starts[at] < stop:
-            yield at, max(start, self.starts[at]), min(stop, self.stops[at])
-            at += 1
 
 
 class _Reply:
-    """Steps that fill some areas. What lies in none of them is left out."""
+    """Steps that fill some areas, which are in pages. What lies in none of them is left out."""
 
-    def __init__(self, line: socket.socket, areas: _Areas) -> None:
-        self._line, self._areas, self._pending = line, areas, bytearray()
+    def __init__(self, line: socket.socket, areas: Spans, virtual_files: VirtualFiles) -> None:
+        if np.diff(areas // FAMILY_PAGES).any():
+            raise malformed("a mapping is too long")
+        self._line, self._areas, self._virtual_files = line, areas, virtual_files
+        self._pending = bytearray()
+        self._addresses: Array | None = None  # of the areas, while the process waits for us to write
+        self._is_huge = False
 
     def begin(self, flags: Iterable[int]) -> None:
         """Lists the areas, by their addresses."""
-        self._pending += len(self._areas.starts).to_bytes(8, "little")
-        for *edges, its in zip(self._areas.starts, self._areas.stops, flags, strict=True):
-            self._pending += MAPPING.pack(*(edge % (FAMILY_PAGES * PAGE) for edge in edges), its)
+        self._pending += len(self._areas).to_bytes(8, "little")
+        for edges, its in zip((self._areas % FAMILY_PAGES * PAGE).tolist(), flags, strict=True):
+            self._pending += MAPPING.pack(*edges, its)
 
     def steps(self, step: Step, pages: Spans) -> None:
-        for start, stop in pages:
-            for at, first, last in self._areas.overlaps(int(start) * PAGE, int(stop) * PAGE):
-                self._send(STEP.pack(step, at, first - self._areas.starts[at], last - first))
+        """All but `DROP` take memory even with no content, and a rehearsal's job still has its own."""
+        if len(pages) and (step is Step.DROP or not self._virtual_files.is_hollow):
+            spans, _, at = overlaps(pages, self._areas)
+            offsets, lengths = spans[:, 0] - self._areas[at, 0], spans[:, 1] - spans[:, 0]
+            steps = np.stack([np.full(len(at), step), at, offsets * PAGE, lengths * PAGE], axis=1)
+            self._pending += steps.astype("<u8").tobytes()
 
-    def data(self, start: int, content: memoryview) -> None:
-        for at, first, last in self._areas.overlaps(start, start + len(content)):
-            self._send(STEP.pack(Step.DATA, at, first - self._areas.starts[at], last - first))
-            self._send(content[first - start : last - start])
+    def write(self, name: str, windows: list[int], places: Spans, is_huge: bool = False) -> None:
+        """Those places, which are of one family, from that process's files."""
+        spans, _, at = overlaps(places, self._areas)
+        if not len(spans):
+            return
+        targets = self._open(is_huge)[at] + (spans[:, 0] - self._areas[at, 0]) * PAGE
+        pages, peer = spans - spans[0, 0] // FAMILY_PAGES * FAMILY_PAGES, Peer(self._line)
+        for window in sorted(set(windows)):
+            if not 0 <= window < FAMILY_PAGES // WINDOW_PAGES:
+                raise malformed("a process has pages at no address")
+            wanted = (pages - window * WINDOW_PAGES) * PAGE
+            self._virtual_files.deliver(
+                file_name(name, window), wanted, partial(_write, peer, wanted, targets)
+            )
 
     def end(self) -> None:
+        if self._is_huge:
+            self._open(is_huge=False)
         self._line.sendall(self._pending + STEP.pack(Step.END, 0, 0, 0))
 
-    def _send(self, content: bytes | memoryview) -> None:
-        if len(self._pending) + len(content) < _BUFFER_BYTES:
-            self._pending += content
-        else:
-            self._line.sendall(self._pending)
-            self._line.sendall(content)
+    def _open(self, is_huge: bool) -> Array:
+        """Returns once the process has carried out all earlier steps."""
+        if self._addresses is None or self._pending or is_huge != self._is_huge:
+            self._line.sendall(self._pending + STEP.pack(Step.OPEN, 0, 0, is_huge))
             self._pending.clear()
+            with self._line.makefile("rb") as stream:
+                if len(answer := stream.read(8 * len(self._areas))) < 8 * len(self._areas):
+                    raise ConnectionError("the engine hung up")
+            self._addresses, self._is_huge = np.frombuffer(answer, "<i8"), is_huge
+        return self._addresses
+
+
+def _write(peer: Peer, wanted: Spans, targets: Array, runs: Spans, content: Array) -> None:
+    spans, run, at = overlaps(runs, wanted)
+    lengths = runs[:, 1] - runs[:, 0]
+    offsets = (lengths.cumsum() - runs[:, 1])[run] + spans[:, 0]
+    peer.write(content, offsets, targets[at] + spans[:, 0] - wanted[at, 0], spans[:, 1] - spans[:, 0])
 
 
 class Filler(Server):
@@ -111,17 +127,17 @@ class Filler(Server):
             models[is_its] = int(name.rpartition("-")[2])
         if len(starts):
             self._inheritance = Inheritance(self._index.processes, _name_of(first))
-        reply = _Reply(line, _Areas(self._common))
+        reply = _Reply(line, self._common, self._virtual_files)
         reply.begin(models.tolist())
         reply.end()
 
     def _send_change(self, change: Change, line: socket.socket) -> None:
-        reply = _Reply(line, _Areas(self._common))
+        reply = _Reply(line, self._common, self._virtual_files)
         reply.steps(Step.DROP, change.dropped)
         for lender, places in change.written.items():
-            self._touch(reply, Step.ZERO, places[places[:, 0] >= FAMILY_PAGES])
-            for near in _clusters(places):
-                self._send_pages(lender, near % FAMILY_PAGES, reply, int(near[0, 0]) // FAMILY_PAGES)
+            reply.steps(Step.ZERO, places[places[:, 0] >= FAMILY_PAGES])
+            for start, stop in equal_runs(places[:, 0] // FAMILY_PAGES):
+                reply.write(lender, self._index.processes[lender].windows, places[start:stop])
         reply.end()
 
     def _send_process(self, name: str, line: socket.socket) -> None:
@@ -130,45 +146,38 @@ class Filler(Server):
         change = self._inheritance.settle(name) if self._inheritance else Change(mappings[:0], {})
         areas = np.searchsorted(self._common[:, 0], inheriting[:, 0], side="right")
         area_at = dict(zip((inheriting[:, 0] % FAMILY_PAGES).tolist(), areas.tolist(), strict=True))
-        reply = _Reply(line, _Areas(mappings))
+        reply = _Reply(line, mappings, self._virtual_files)
         reply.begin(area_at.get(start, 0) for start in mappings[:, 0].tolist())
         # Its other mappings are new, so they have nothing to drop, and a locked one would refuse.
         unused = union([self._common], without=inheriting)
         reply.steps(Step.DROP, _pages_at(union([change.dropped], without=unused)))
-        self._touch(reply, Step.HUGE, decode(process.huge))
         shared = _pages_at(union(map(decode, (process.lent, *process.borrowed.values()))))
-        self._touch(reply, Step.ZERO, union([decode(process.over_files)], without=shared))
-        self._send_pages(name, union([mappings], without=shared), reply)
+        reply.steps(Step.ZERO, union([decode(process.over_files)], without=shared))
+        own = union([mappings], without=shared)
+        if process.huge and not self._virtual_files.is_hollow:
+            huge = decode(process.huge)
+            reply.write(name, process.windows, overlaps(own, huge)[0], is_huge=True)
+            own = union([own], without=huge)
+        reply.write(name, process.windows, own)
         for lender, places in change.written.items():
-            self._touch(reply, Step.ZERO, _pages_at(places[places[:, 0] >= FAMILY_PAGES]))
-            for near in _clusters(_pages_at(places)):
-                self._send_pages(lender, near, reply)
+            reply.steps(Step.ZERO, _pages_at(places[places[:, 0] >= FAMILY_PAGES]))
+            reply.write(lender, self._index.processes[lender].windows, _pages_at(places))
         reply.end()
-
-    def _touch(self, reply: _Reply, step: Step, pages: Spans) -> None:
-        """These steps take memory even with no content, and a rehearsal's job still has its own."""
-        if not self._virtual_files.is_hollow:
-            reply.steps(step, pages)
 
     def _send_object(self, name: str, line: socket.socket) -> None:
+        """It may be a file, so its content goes down the line."""
         found = self._index.objects[name]
-        reply = _Reply(line, _Areas(np.array([[0, found.size]]), unit=1))
-        reply.begin([0])
+        pending = bytearray((1).to_bytes(8, "little") + MAPPING.pack(0, found.size, 0))
         for part in range(found.parts):
-            for start, content in self._virtual_files.runs(file_name(name, part)):
-                reply.data(start, content)
-        reply.end()
-
-    def _send_pages(self, name: str, pages: Spans, reply: _Reply, family: int = 0) -> None:
-        """Those of them that are in the process's files."""
-        wanted, shift = _Areas(pages), family * FAMILY_PAGES * PAGE
-        for window in sorted(set(self._index.processes[name].windows)) if len(pages) else ():
-            base = window * WINDOW_PAGES * PAGE
-            bounds = max(wanted.starts[0] - base, 0), wanted.stops[-1] - base
-            for offset, content in self._virtual_files.runs(file_name(name, window), *bounds):
-                start = base + offset
-                for _, first, last in wanted.overlaps(start, start + len(content)):
-                    reply.data(shift + first, content[first - start : last - start])
+            for start, content in self._virtual_files.runs(file_name(name, part), 0, found.size):
+                pending += STEP.pack(Step.DATA, 0, start, len(content))
+                if len(pending) + len(content) < _BUFFER_BYTES:
+                    pending += content
+                else:
+                    line.sendall(pending)
+                    line.sendall(content)
+                    pending.clear()
+        line.sendall(pending + STEP.pack(Step.END, 0, 0, 0))
 
 
 def _name_of(pid: int) -> str:
@@ -177,8 +186,3 @@ def _name_of(pid: int) -> str:
 
 def _pages_at(places: Spans) -> Spans:
     return np.sort(places % FAMILY_PAGES, axis=0)
-
-
-def _clusters(spans: Spans) -> Iterator[Array]:
-    numbers = np.cumsum(np.append(False, spans[1:, 0] - spans[:-1, 1] > _GAP_PAGES))
-    return (spans[start:stop] for start, stop in equal_runs(numbers))

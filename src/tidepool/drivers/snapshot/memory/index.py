@@ -9,6 +9,9 @@ from msgspec import Meta, Struct
 
 from tidepool.checkpoint.tables.arrays import PAGE, Array, np
 from tidepool.checkpoint.tables.entries import MAX_FILE_BYTES
+from tidepool.checkpoint.tables.spans import Spans as Spans
+from tidepool.checkpoint.tables.spans import pages_of as pages_of
+from tidepool.checkpoint.tables.spans import spans_of as spans_of
 from tidepool.checkpoint.virtual_files import VirtualFiles, malformed
 
 NAME = "memory/index"
@@ -22,7 +25,6 @@ MOST_FAMILIES = 2**13
 _MOST = 2**17
 
 Runs: TypeAlias = bytes  # pairs of little-endian int64: the first page of each, and the one after its last
-Spans: TypeAlias = Array  # the same, as rows
 
 
 class Process(Struct, array_like=True):
@@ -67,20 +69,6 @@ def decode(runs: Runs) -> Spans:
     if len(runs) % 16 or (edges[1:] < edges[:-1]).any() or (spans[:, 0] == spans[:, 1]).any():
         raise malformed("a list of pages is out of order")
     return spans
-
-
-def spans_of(pages: Array) -> Spans:
-    """Of page numbers that are in order."""
-    breaks = np.flatnonzero(np.diff(pages) != 1)
-    return np.stack(
-        [np.append(pages[:1], pages[breaks + 1]), np.append(pages[breaks], pages[-1:]) + 1], axis=1
-    )
-
-
-def pages_of(spans: Spans) -> Array:
-    lengths = spans[:, 1] - spans[:, 0]
-    pages: Array = np.repeat(spans[:, 1] - np.cumsum(lengths), lengths) + np.arange(lengths.sum())
-    return pages
 
 
 def union(all_spans: Iterable[Spans], without: Spans | None = None) -> Spans:

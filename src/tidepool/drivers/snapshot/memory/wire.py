@@ -43,7 +43,7 @@ class Step(IntEnum):
     DATA = 1  # the content follows
     ZERO = 2
     DROP = 3  # common pages that the process does not share
-    HUGE = 4  # may be huge pages
+    OPEN = 4  # the process says where its mappings lie, and we write to them. A length allows huge pages.
 
 
 class Request(NamedTuple):

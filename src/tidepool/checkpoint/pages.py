@@ -1,0 +1,42 @@
+"""Where a restore gets its pages: a version on the disk or in memory, verified as it is read."""
+
+from __future__ import annotations
+
+from collections.abc import Callable, Iterator
+from contextlib import AbstractContextManager, contextmanager
+
+from tidepool.checkpoint.disk.version import Reader
+from tidepool.checkpoint.tables.arrays import Array, in_parallel, np
+
+MOST_THREADS = 8
+
+
+class PageSource:
+    """Any number of threads may read at once. A page that is wrong raises `BadCopy`, and is never given."""
+
+    def __init__(self, reader: Reader, setting_aside: Callable[[], AbstractContextManager[None]]) -> None:
+        self.manifest = reader.manifest
+        self.batches = reader.batches
+        self.on_read: Callable[[Array, Array], object] = lambda rows, pages: None  # on the reading thread
+        self._reader, self._setting_aside = reader, setting_aside
+        self._is_read = np.zeros(len(self.manifest), bool)
+
+    def read(self, rows: Array) -> Array:
+        """The non-zero pages of those rows."""
+        with self.guarding():
+            pages = self._reader.read(rows)
+        self.on_read(rows, pages)
+        self._is_read[rows] = True
+        return pages
+
+    def read_rest(self) -> None:
+        """Reads the rows that nobody has wanted, so that the whole version has been verified."""
+        with self.guarding():
+            in_parallel(self.read, self.batches(np.flatnonzero(~self._is_read)), MOST_THREADS)
+
+    @contextmanager
+    def guarding(self) -> Iterator[None]:
+        """Around any work that rests on the manifest's tables, which a failing disk may lose."""
+        with self._setting_aside():
+            yield
+            self._reader.watch.check()
