@@ -25,6 +25,7 @@ from tidepool.checkpoint.capture.tracker import UNLIMITED, Tracker
 from tidepool.checkpoint.errors import BadCopy
 from tidepool.checkpoint.restore.bundled import BundledFiles, unless_virtual
 from tidepool.checkpoint.restore.pinned import PinnedFiles
+from tidepool.checkpoint.tables.spans import pages_of
 from tidepool.checkpoint.virtual_files import Extract
 from tidepool.files.items import inside
 from tidepool.files.pack import pack_whole
@@ -126,6 +127,31 @@ def test_the_first_save_after_a_restore_is_a_delta(runner, state, tmp_path, stac
     os.pwrite(descriptor, b"changed", 5 * PAGE)
     capture = tracker_of(runner, tmp_path / "back").capture(saved)
     capture.add_virtual_files(extracts)
+    assert capture.seal(2, 2)[1].changed == PAGE
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_pages_are_fingerprinted_as_a_restore_reads_them(runner, state, tmp_path, stack, seed):
+    rng = np.random.default_rng(seed)
+    pages = np.flatnonzero(rng.random(9 * MIB // PAGE) < 0.4)
+    extracts = {"memory/1": Extract(file_of(stack, content := noise(9 * MIB)), 2**43, 0, pages)}
+    (state / "odd").write_bytes(bytes(5 * PAGE) + noise(3 * MIB + 5))
+    saved = carry(runner, state, extracts)
+    source, follower = stack.enter_context(runner.pages(JOB, saved)), Tracker(JOB, state, tmp_path)
+    adopt, got = follower.follow(source), np.zeros(len(content), np.uint8)
+
+    def take(runs, given):
+        got[pages_of(runs)] = given
+
+    wanted = np.sort(rng.choice(len(content), 20, replace=False)).reshape(-1, 2)
+    PinnedFiles(source).deliver("memory/1", wanted, take)
+    expected = np.frombuffer(content, np.uint8) * np.isin(np.arange(len(content)) // PAGE, pages)
+    assert np.array_equal(got[pages_of(wanted)], expected[pages_of(wanted)])
+    source.read_rest()
+    adopt()
+    assert np.array_equal(follower.latest.imprint.anchors, tracker_of(runner, state).latest.imprint.anchors)
+    os.pwrite(extracts["memory/1"].descriptor, b"changed", int(pages[5]) * PAGE)
+    (capture := follower.capture(saved)).add_virtual_files(extracts)
     assert capture.seal(2, 2)[1].changed == PAGE
 
 

@@ -218,7 +218,10 @@ def _verified(
     file: PageFile, manifest: Manifest, rows: Array, slots: Array, buffer: Array | None = None
 ) -> Array:
     with _suspecting(slots):
-        manifest.check(rows, pages := file.read(slots, buffer))
+        pages, present = file.read(slots, buffer), manifest.present(rows)
+        hashes = hash_pages(pages, present, present, np.empty((*present.shape, PART_BYTES), np.uint8))
+        if len(wrong := rows[manifest.differ(rows, hashes)]):
+            raise manifest.mismatch(int(wrong[0]))
     return pages
 
 

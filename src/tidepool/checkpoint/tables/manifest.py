@@ -74,7 +74,6 @@ class Manifest:
         self.extra = document.extra
         self.positions = spill.joined([np.frombuffer(document.positions, "<u4")])
         self.names: Array = np.frombuffer(document.names, NAME_TYPE)
-        self._name_bytes = document.names
         self._masks = spill.zeros(rows, "<u2")
         self.page_counts = spill.zeros(rows, np.int32)
         self.places = spill.zeros(rows, np.int64)
@@ -105,13 +104,6 @@ class Manifest:
             differs = self.names[guessed] != wanted[near]
             found[near[differs]] = -1
         return rows
-
-    def check(self, rows: Array, pages: Array) -> None:
-        """Raises `BadCopy` unless `pages` are the non-zero pages of those rows."""
-        digests = hash_blocks(pages, self.page_counts[rows])
-        for row, digest in zip(rows.tolist(), digests, strict=True):
-            if bytes(self._name_bytes[row * NAME_BYTES : row * NAME_BYTES + DIGEST_BYTES]) != digest:
-                raise self.mismatch(row)
 
     def mismatch(self, row: int) -> BadCopy:
         return BadCopy(f"Block {row} of checkpoint {self.checkpoint.number} does not match its hash.")
@@ -159,15 +151,6 @@ def digest_of(pieces: Iterable[memoryview]) -> bytes:
     for piece in pieces:
         hasher.update(piece)
     return hasher.digest()
-
-
-def hash_blocks(pages: Array, page_counts: Array) -> list[bytes]:
-    content = pages.reshape(-1).data
-    digests, start = [], 0
-    for count in page_counts.tolist():
-        digests.append(blake3(content[start : start + count * PAGE]).digest())
-        start += count * PAGE
-    return digests
 
 
 def _check_tree(entries: Entries) -> tuple[Array, Array]:
