@@ -76,7 +76,7 @@ def test_a_long_restore_is_shown_as_one_and_yields_to_the_owner(world, troubles)
     world.run("host", "reclaim", world.node(stalled))
     world.until(lambda: not world.job_processes(stalled))
     assert finish(world, job)[-1].host != stalled
-    assert world.status(job, lambda view: view.is_over).losses.waiting_seconds >= 3
+    assert world.status(job, lambda view: view.is_over).losses.waiting >= 3
 
 
 def test_memory_that_rots_while_it_is_restored_costs_neither_an_epoch_nor_a_retry(world, troubles):
