@@ -28,7 +28,8 @@ def with_sharing_hosts(layout: Layout, random: Random) -> Layout:
         )
         for each in layout.desktops
     )
-    return changed(layout, desktops=tuple(desktops))
+    tuning = replace(layout.tuning, shares_cores_after_any_loss=True)  # or it would seldom happen
+    return changed(layout, desktops=tuple(desktops), tuning=tuning)
 
 
 def using_memory(new_spec: Callable[[Random, World], JobSpec]) -> Callable[[Random, World], JobSpec]:

@@ -75,6 +75,22 @@ def test_it_leaves_shared_cores_for_idle_ones_beside_memory_that_is_promised():
     pool.finish(job, *others)
 
 
+def test_it_shares_no_cores_while_some_of_its_lab_is_left():
+    desktops = [
+        Desktop(f"h{n}", "north", f"lab{n // 2}", 1, 20 * GIB, slot_memory=2 * GIB, jobs_a_core=2)
+        for n in range(6)
+    ]
+    pool = Pool(tuple(desktops), imitates_snapshots=True)
+    *_, job = (pool.saved_job(SMALL, memory=GIB) for _ in desktops)
+    (lost := pool.runner(job)).kill()
+    pool.run(30)
+    assert pool.status(job).reason_code == "restore_waits_for_slot"
+    for each in pool.machines.values():
+        if each.desktop.lab == lost.desktop.lab:
+            each.kill()
+    pool.until(lambda: pool.status(job).core_share, 30)
+
+
 def test_no_host_of_an_earlier_release_is_asked_to_share():
     pool, job, *_ = full_pool(jobs_a_core=0)
     pool.run(60)

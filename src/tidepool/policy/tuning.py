@@ -103,6 +103,9 @@ class Tuning(Struct, frozen=True, forbid_unknown_fields=True):
     shared_cores_loss_seconds: float = 60.0
     most_jobs_slowed: float = 1.01  # by one that comes to share cores, in whole jobs' speed
     capture_share: float = 1.0  # of a shared host's largest capture, for which memory must be left
+    # At a class, the median job is then down for a third as long. It is off as jobs lose more time in all.
+    # Turn it on where a wait is worse than a slowdown. See journal/sharing-hosts.md.
+    shares_cores_after_any_loss: bool = False
     longest_sharing_loss_seconds: float = 3000.0  # that beats having no slot in sight. With 0, none shares.
     usual_size: int = 3 << 30  # of a job that has not yet been captured
     usual_delta: int = 400 << 20

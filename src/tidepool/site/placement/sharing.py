@@ -60,7 +60,13 @@ class SharedPlacement:
         unused *= not job.run.needs_all_its_memory
         if not fits_by_sharing(job.record.needs, job.spec, host.offer, host.unbooked, unused):
             return False
-        return _jobs_slowed(job, host) <= (0 if job.run.seeks_cores else self._state.tuning.most_jobs_slowed)
+        return _jobs_slowed(job, host) <= self._state.tuning.most_jobs_slowed * self._may_share_cores(job)
+
+    def _may_share_cores(self, job: Job) -> bool:
+        """That spreads a loss and saves none. So it is for when a whole lab has gone without warning."""
+        lost = self._state.runner_of(job)
+        is_sudden = lost is not None and not (lost.lab.in_touch or lost.is_leaving) and lost.lab.closes == inf
+        return not job.run.seeks_cores and (is_sudden or self._state.tuning.shares_cores_after_any_loss)
 
     def _suits(self, job: Job, host: Host, holders: Sequence[Host], barred: Callable[[Host], bool]) -> bool:
         state = self._state
