@@ -73,13 +73,13 @@ class Machine(Hardware):
             agent.jobs.resume()
             agent.process.resume()
 
-    def lend(self, lending: bool) -> None:
+    def lend(self, lending: bool, *, may_save: bool = True) -> None:
         self.is_lent = lending
         if not lending:
             self._befall("its host was reclaimed")
         if agent := self.agent:
             owner = Random(f"{self.node} {self._world.clock.now}")  # so that the rest draw as they would
-            agent.process.run(agent.tell, events.Lending(lending, saves=owner.random() < 0.8))
+            agent.process.run(agent.tell, events.Lending(lending, saves=owner.random() < 0.8 and may_save))
             if not lending and owner.random() < 0.3:
                 agent.process.after(owner.expovariate(1.0), agent.tell, events.MemoryWanted())
 

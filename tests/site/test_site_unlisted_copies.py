@@ -11,7 +11,7 @@ def hosts_of(pool, campus):
 
 def lend(pool, campus, is_lent):
     for machine in hosts_of(pool, campus):
-        machine.lend(is_lent)
+        machine.lend(is_lent, may_save=False)  # a later save would outdate the replica
     pool.run(1)
 
 
