@@ -1,10 +1,17 @@
 """How long a stopping agent stays, and what it makes of systemd's queue."""
 
+import socket
+from itertools import count
+from math import inf
+from unittest.mock import AsyncMock, Mock
+
 import pytest
 
 from tests.host.test_snapshot_core import FIRST, SPEC, Script
 from tidepool.host import going
+from tidepool.host.agent import Agent
 from tidepool.host.core import events
+from tidepool.host.core.departure import Departure
 from tidepool.host.core.events import Going
 from tidepool.model.host_messages import Parked, Stay
 
@@ -56,6 +63,28 @@ def test_an_erased_hosts_job_works_on_while_it_is_told_to_unless_the_owner_comes
     else:
         assert host.tell(Stay("7", 10.0, is_erased=True)) == "SetDue"
         assert host.step(events.SafePoint) == "Capture" and not host.work[0].parks
+
+
+@pytest.mark.parametrize("why", Going)
+@pytest.mark.parametrize(("savable", "wait"), [(inf, 600), (43, 63), (10, 30)])
+def test_it_waits_while_one_more_of_many_jobs_is_saved_every_second(why, savable, wait):
+    departure, waiting = Departure(why, 0, 0.0), leaving(why).core._capacity.instances.values()
+    for now in count():
+        departure.step(str(min(now, savable)), events.Parked, now)
+        if departure.is_over(waiting, now, is_heard=True, has_drafts=False, is_writing=False):
+            break
+    assert now == wait
+
+
+async def test_it_asks_systemd_for_time_while_it_stays(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    monkeypatch.setenv("NOTIFY_SOCKET", "notify")
+    agent = Mock(_over=False, _now=count().__next__, _workers={}, _tasks=(), link=AsyncMock())
+    agent._core.may_leave.side_effect = [False, False, True]
+    with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM | socket.SOCK_NONBLOCK) as line:
+        line.bind("notify")
+        await Agent.stop(agent)
+        assert [line.recv(99), line.recv(99)] == [b"EXTEND_TIMEOUT_USEC=30000000"] * 2
 
 
 def test_any_other_waits_for_a_save_if_a_controller_hears_it():
