@@ -33,6 +33,7 @@ LONG_JOBS = 5
 STREAMS_OF_SHORT_JOBS = 2
 LONG_SECONDS = 24 * 3600.0  # unless they are told to finish
 FINISH = f"/tmp/finish-{secrets.token_hex(8)}"  # as a long job sees it
+LAST_STEPS = 10  # that a long job takes, at the least, once it has been told where to finish
 SHORT_SECONDS = 2.0
 QUEUED_SECONDS = 8
 SETTLE_SECONDS = 3.0  # after each step, so that each mixture of versions has to work
@@ -48,6 +49,7 @@ class Drill:
         self._backlog = Backlog(folder, self.old, self.new)
         self._upgraded = threading.Event()
         self._long: dict[str, dict[str, Any]] = {}  # each long job's latest status
+        self._long_seconds = LONG_SECONDS
         self._right: list[str] = []
 
     def bring_up(self, brokers: int) -> None:
@@ -62,8 +64,9 @@ class Drill:
     def run(self, *, hosts_first: bool) -> None:
         print(f"The pool holds {self._backlog.lay_down(pause=QUEUED_SECONDS)}.")
         with ThreadPoolExecutor(LONG_JOBS + STREAMS_OF_SHORT_JOBS) as users:
+            began = time.monotonic()
             jobs = [self.old.submit(f"long-{n}", KIND, LONG_SECONDS, FINISH) for n in range(LONG_JOBS)]
-            work = [users.submit(self._see_through, job) for job in jobs]
+            work = [users.submit(self._follow_long, job) for job in jobs]
             work += [users.submit(self._keep_submitting, number) for number in range(STREAMS_OF_SHORT_JOBS)]
             try:
                 self._long = {job: {"saved_checkpoint": 0} for job in jobs}
@@ -74,7 +77,7 @@ class Drill:
                 else:
                     self._upgrade_servers()
                     self._upgrade_hosts()
-                self._finish(jobs)
+                self._finish(jobs, began)
             except BaseException:
                 for job in jobs:  # or their followers would keep the drill waiting
                     self.old("cancel", job)
@@ -152,8 +155,12 @@ class Drill:
         self._long[job] = view
         return view
 
-    def _finish(self, jobs: list[str]) -> None:
-        """Repeats itself, as a job may be between hosts."""
+    def _finish(self, jobs: list[str], began: float) -> None:
+        """Names a step that no job can have reached. Repeats itself, as a job may be between hosts."""
+        for job in jobs:
+            self._status(job)
+        last_step = int((time.monotonic() - began) / KIND.step) + LAST_STEPS
+        self._long_seconds = last_step * KIND.step
         deadline = time.monotonic() + PATIENCE_SECONDS
         while jobs := [job for job in jobs if not self.old.json("status", job)["ended_at"]]:
             if time.monotonic() > deadline:
@@ -162,19 +169,23 @@ class Drill:
                 with suppress(OSError):
                     command = (process / "cmdline").read_bytes()
                     if command.startswith(b"python3\0") and FINISH.encode() in command:
-                        Path(f"{process}/root{FINISH}").touch()
+                        Path(f"{process}/root{FINISH}-{last_step}").touch()
             time.sleep(0.5)
 
     def _keep_submitting(self, stream: int) -> None:
         for number in count():
-            self._see_through(self.old.submit(f"short-{stream}-{number}", KIND, SHORT_SECONDS), SHORT_SECONDS)
+            job = self.old.submit(f"short-{stream}-{number}", KIND, SHORT_SECONDS)
+            self._check(job, SHORT_SECONDS, self.old("logs", job, "-f"))
             if self._upgraded.is_set():
                 return
 
-    def _see_through(self, job: str, length: float | None = None) -> None:
+    def _follow_long(self, job: str) -> None:
+        followed = self.old.follow(job, self._upgraded)
+        self._upgraded.wait()
+        self._check(job, self._long_seconds, followed)
+
+    def _check(self, job: str, length: float, followed: str) -> None:
         """Checks the output as it was followed, and that the new client reads the same."""
-        followed = self.old("logs", job, "-f", patience=length and PATIENCE_SECONDS)
-        length = length or KIND.step * sum(line.startswith("step ") for line in followed.splitlines())
         self.old.check(job, KIND, length, followed, self._folder / "answers" / job)
         if self.new("logs", job) != followed:
             raise WrongAnswer(f"the output of job {job} changed after it was followed")

@@ -2,7 +2,7 @@
 
 It keeps its state in a mapped file, rewrites random pages of it, and verifies all of it at every start.
 It exits with 85 when a checkpoint is due. With `offers` in its plan, it offers safe points as 0.5 had them.
-With `until`, it ends early once that file exists.
+With `until`, it ends after step N if the file UNTIL-N exists.
 Each line of output ends with a hash of itself and the line before. Lines hold fresh randomness, so no two
 instances write the same, and a splice, a gap, a repeat or a resume from another state breaks the chain.
 """
@@ -135,7 +135,7 @@ def main() -> None:
         state.say("step", epoch=epoch)
         time.sleep(max(0, length / steps - behind - (time.monotonic() - began)))
         behind = min(behind + time.monotonic() - began - length / steps, max(behind, OVERSLEEP_SECONDS))
-        if os.path.exists(plan.get("until", "")):
+        if plan.get("until") and os.path.exists(f"{plan['until']}-{state.step}"):
             break
         if state.step < steps:
             save_if_due(plan.get("offers", False))

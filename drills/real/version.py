@@ -7,6 +7,9 @@ import os
 import subprocess
 import sys
 import tempfile
+import threading
+import time
+from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
@@ -16,6 +19,8 @@ from drills.scenario import MB, JobClass
 from drills.trace import Batch, Task
 
 PATIENCE_SECONDS = 600
+FOLLOW_SECONDS = 60  # for `logs -f` to return once its job has ended
+_COMMAND = (sys.executable, "-m", "tidepool.cli")
 
 
 class Refused(WrongAnswer):
@@ -24,6 +29,12 @@ class Refused(WrongAnswer):
     def __init__(self, done: subprocess.CompletedProcess[str]) -> None:
         super().__init__(f"`tidepool {' '.join(done.args[3:])[:200]}` failed: {done.stderr.strip()}")
         self.stdout, self.stderr = done.stdout, done.stderr
+
+
+def _printed(done: subprocess.CompletedProcess[str]) -> str:
+    if done.returncode:
+        raise Refused(done)
+    return done.stdout
 
 
 class Version:
@@ -45,14 +56,27 @@ class Version:
         other._environment = self._environment | {"TIDEPOOL_CONFIG": str(client_file)}
         return other
 
-    def __call__(self, *arguments: object, patience: float | None = PATIENCE_SECONDS) -> str:
-        command = [sys.executable, "-m", "tidepool.cli", *map(str, arguments)]
-        done = subprocess.run(
-            command, env=self._environment, capture_output=True, text=True, timeout=patience
+    def __call__(self, *arguments: object) -> str:
+        command = [*_COMMAND, *map(str, arguments)]
+        return _printed(
+            subprocess.run(
+                command, env=self._environment, capture_output=True, text=True, timeout=PATIENCE_SECONDS
+            )
         )
-        if done.returncode:
-            raise Refused(done)
-        return done.stdout
+
+    def follow(self, job: str, ended: threading.Event) -> str:
+        """The output of a job whose length is not known beforehand."""
+        command, pipe = [*_COMMAND, "logs", job, "-f"], subprocess.PIPE
+        deadline = math.inf
+        with subprocess.Popen(command, env=self._environment, stdout=pipe, stderr=pipe, text=True) as logs:
+            while time.monotonic() < deadline:
+                if ended.is_set():
+                    deadline = min(deadline, time.monotonic() + FOLLOW_SECONDS)
+                with suppress(subprocess.TimeoutExpired):
+                    said = logs.communicate(timeout=1)
+                    return _printed(subprocess.CompletedProcess(command, logs.returncode, *said))
+            logs.kill()
+        raise WrongAnswer(f"`logs -f` outlasted job {job} by {FOLLOW_SECONDS} s")
 
     @property
     def has_drafts(self) -> bool:
