@@ -16,6 +16,8 @@ from snakemake_executor_plugin_tidepool.looks import on_looks
 WORD = re.compile(r"""[^\s'"`;|&<>()=,]+""")
 _LISTINGS = ("os.scandir", "os.listdir")
 _COMMANDS = {"subprocess.Popen": 1, "os.system": 0}  # with the place of each among the event's arguments
+# The parts of Snakemake that call a rule's functions, wherever those are defined, or that load its sources.
+_ON_ITS_BEHALF = ("snakemake.rules", "snakemake.resources", "snakemake.sourcecache")
 
 
 class SnakefileReads:
@@ -41,15 +43,15 @@ class SnakefileReads:
         if event in _LISTINGS:
             self._note(arguments[0] or ".", self.folders)
         elif event == "sqlite3.connect" or (event == "open" and not arguments[2] & os.O_TRUNC):
-            self._note(arguments[0], self.files)
-        elif event in _COMMANDS and _is_for_a_snakefile():
+            self._note(arguments[0], self.files, is_sent=True)
+        elif event in _COMMANDS and _is_for_a_snakefile(is_sent=True):
             command = arguments[_COMMANDS[event]]
             for part in map(os.fsdecode, command if isinstance(command, list | tuple) else [command]):
                 for word in filter(None, (part, *WORD.findall(part))):
-                    self._note(word, self.words)
+                    self._note(word, self.words, is_sent=True)
 
-    def _note(self, file: Any, noted: set[str]) -> None:
-        if isinstance(file, int) or not _is_for_a_snakefile():
+    def _note(self, file: Any, noted: set[str], is_sent: bool = False) -> None:
+        if isinstance(file, int) or not _is_for_a_snakefile(is_sent):
             return
         path = os.path.abspath(given := os.fsdecode(file))
         is_near = not os.path.isabs(given) or path.startswith((f"{self._project}/", f"{os.getcwd()}/"))
@@ -59,10 +61,17 @@ class SnakefileReads:
             noted.add(path)
 
 
-def _is_for_a_snakefile() -> bool:
+def _is_for_a_snakefile(is_sent: bool) -> bool:
+    """Snakemake's own looks count, since a job repeats them. Its reads do not: it checksums each input."""
+    is_on_its_behalf = False
     for frame, _ in walk_stack(sys._getframe()):
-        if str(frame.f_globals.get("__name__")).startswith("tidepool."):  # as it packs the software
+        scope, code = frame.f_globals, frame.f_code
+        if (module := str(scope.get("__name__"))).startswith("tidepool."):  # as it packs the software
             return False
-        if {"workflow", "rules", "checkpoints"} <= frame.f_globals.keys():
-            return not frame.f_code.co_name.startswith("__rule_")  # the body of a local rule
+        is_on_its_behalf |= module in _ON_ITS_BEHALF
+        if {"workflow", "rules", "checkpoints"} <= scope.keys():
+            # A Snakefile runs with the globals of one of Snakemake's modules.
+            is_snakemakes = code.co_filename == getattr(scope.get("__spec__"), "origin", None)
+            if is_on_its_behalf or not (is_sent and is_snakemakes):
+                return not code.co_name.startswith("__rule_")  # the body of a local rule
     return False
