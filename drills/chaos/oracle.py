@@ -499,8 +499,9 @@ class Oracle:
         return bool({record.runner.host, lab} & (closing | self.ever_drained))
 
     def _committer(self, old: JobRecord, new: JobRecord) -> Placement | None:
-        """The runner, unless this write has raised the epoch to that of the top trial."""
-        return old.trial if old.trial and new.epoch == old.trial.epoch else old.runner
+        """The runner, unless this write is a save that raises the epoch to that of the top trial."""
+        is_adopted = old.trial and new.epoch == old.trial.epoch and new.checkpoint != old.checkpoint
+        return old.trial if is_adopted else old.runner
 
     def _require_descent(self, record: JobRecord, placement: Placement) -> None:
         """It really began with the saved checkpoint, or with the draft of an instance that did, and so on."""
@@ -542,7 +543,7 @@ class Oracle:
             self._require_descent(new, placement)
             if placement not in _line(old) and run.origin != new.checkpoint:
                 self._world.note("a trial started from a draft")
-        elif placement != old.runner and new.checkpoint == old.checkpoint:  # or see `_check_save`
+        elif placement not in (old.runner, self._committer(old, new)):  # see `_check_save` for the second
             require(
                 run.origin == new.checkpoint, "P2", f"{job} resumes from {run.origin}, which is not saved"
             )

@@ -11,6 +11,7 @@ from drills.chaos.program import LINE_BYTES, Lines, Program, State, digest_of
 from drills.chaos.run import MARGIN_BYTES, Run
 from drills.chaos.shell import Shell
 from drills.chaos.vault import SIGNER, head_after
+from drills.chaos.verdict import require
 from tidepool.broker.vault.questions import ListResults, ReadInputs, WriteForJob
 from tidepool.host.core import effects, events
 from tidepool.host.core.stops import LAST_SAVE_SECONDS
@@ -79,6 +80,7 @@ class Worker:
                 self._is_due, self._due_at = True, self._agent.process.now
                 self._answer_soon(effect.patience)
             case effects.Halt():
+                require(self.run.mishap, "rule 11", f"{self.run.job} was halted for nothing")
                 self.is_halted = True
                 self._halt()
                 self._agent.process.after(PAUSE_SECONDS, self._agent.tell, events.SafePoint(*self._names))
@@ -87,8 +89,9 @@ class Worker:
                 self._may_go_on.give(None)
                 self._answer_soon()
             case effects.Capture():
+                must_stop = effect.stays_stopped and bool(self.run.mishap)
                 self._world.oracle.capturing(
-                    self.run, effect.epoch, effect.number, effect.stays_stopped or self._is_near_limit(effect)
+                    self.run, effect.epoch, effect.number, must_stop or self._is_near_limit(effect)
                 )
                 if self._is_due:
                     self._answer_seconds = max(self._answer_seconds, self._agent.process.now - self._due_at)

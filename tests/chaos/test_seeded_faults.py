@@ -54,6 +54,17 @@ def test_nor_with_captures_and_drafts_in_memory(seed):
     assert not result.promise, result.how
 
 
+@pytest.mark.parametrize("seed", [*range(4), 2007, 2081, 5613015, 5613085])
+def test_nor_with_reboots_and_shared_hosts(seed):
+    result = run_seed(seed, snapshots=True, reboots=True, sharing=True, dear_writes=seed in (2007, 2081))
+    assert not result.promise, result.how
+
+
+def test_an_end_may_be_resumed_from_its_draft_on_another_platform():
+    result = run_seed(5614076, snapshots=True, sharing=True)
+    assert not result.promise, result.how
+
+
 def test_a_controller_that_reaches_a_new_leader_last_hears_of_its_copies_elsewhere():
     result = run_seed(9705457)
     assert not result.promise, result.how
