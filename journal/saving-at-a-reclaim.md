@@ -14,6 +14,8 @@ Simulated, by itself: fe46a516 against 7984a09f. Each run is six hours after thr
 
 That is 37 to 49% less, and not the 56% of the trial, whose runs had more repeated work to lose (1.4 points). What is left in the week is mostly waiting for room (3.0; 3.8) and for links (1.7; 1.4).
 The simulator's owners leave the CPU idle and never want the memory. In these runs a last capture with little work in it was awaited for 60 s, and now it is for 300.
+That wait is for a busy owner. On an uplink of 4 MiB/s it kept three jobs of 96 MiB standing for up to 298 s, to save seconds of work, and the fault simulation missed it, as it took a halted job for a running one.
+A capture is now given up if one copy, alone on its links, would take longer than both its work and 20 s. The week was not run again with that.
 
 ## Real processes
 

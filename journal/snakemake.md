@@ -17,6 +17,9 @@ A missing sheet fails loudly. A missing *name* does not: `len(SAMPLES)` is just 
 
 An audit hook sees opens and listings. `os.stat` raises no event, so it is wrapped. A name that was not opened becomes a hole of the file's size that cannot be read, so a rule that uses an undeclared file fails. The host now [watches those](unsent-files.md).
 
+A wrong guess: that a frame with the Snakefile's globals is the Snakefile's. Those are the globals of `snakemake.workflow`, so all that Snakemake read counted too. It checksums a job's inputs when the job ends, and every later job was sent them.
+An open now counts only under the Snakefile's own code, a rule's function or the loading of a source.
+
 Jobs get the environment that Snakemake runs in. If its Python cannot travel, as with pyenv's, its packages go alone and run with the host's Python of that version.
 
 ## A run that is cut off

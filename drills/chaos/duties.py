@@ -90,7 +90,10 @@ class Duties:
     def _live_run(self, record: JobRecord) -> Run | None:
         run = self._world.oracle.runs.get(record.runner.ticket) if record.runner else None
         agent = self._world.machines[run.machine.node].agent if run else None
-        return run if run and agent and run.ticket in agent.workers else None
+        worker = agent.workers.get(run.ticket) if run and agent else None
+        return (
+            run if worker and not worker.is_halted else None
+        )  # a halted job is owed a host, as a lost one is
 
     def _may_stay(self, run: Run, hosts: list[Machine]) -> bool:
         """A job's time to leave a closing lab is at the latest when three tenths of the notice are left."""

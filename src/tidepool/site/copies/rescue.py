@@ -1,5 +1,7 @@
 """Saves what got out before a runner went, for as long as that is quicker than doing the work again."""
 
+from math import inf
+
 from tidepool.model.host_messages import InstanceReport
 from tidepool.model.job import JobState, Proposal
 from tidepool.model.reasons import Reason
@@ -13,6 +15,7 @@ from tidepool.site.services.detector import Verdict
 from tidepool.site.state import CampusState
 
 LEAST_HALTED_SECONDS = 300.0  # for a last capture with little work in it, which a busy owner may hold up
+BRIEF_COPY_SECONDS = 20.0  # a longer copy of such a capture must be quicker than doing its work again
 
 
 def rescue(state: CampusState, keeper: Keeper, job: Job, runner: Host) -> bool:
@@ -49,7 +52,11 @@ def rescue(state: CampusState, keeper: Keeper, job: Job, runner: Host) -> bool:
             return True
         save.give_up()  # a runner that returns lists it again
         return False
-    if any(each.crawl_seconds > state.tuning.quick_move_seconds for each in keeper.to_holders(job)):
+    longest = max(job.work_in(capture), BRIEF_COPY_SECONDS) if is_halted else inf
+    if any(
+        each.crawl_seconds > state.tuning.quick_move_seconds or each.least_seconds > longest
+        for each in keeper.to_holders(job)
+    ):
         keeper.withdraw(job)  # no quicker holder was found
         save.give_up_rescue()
         return False
