@@ -182,6 +182,37 @@ int fingerprint_in(const Key *key, int file, const int64_t *pages, size_t count,
     return 0;
 }
 
+/* Some pages of one process, all in one cell. `output` is the index of the first page's lender. */
+enum { CELL = 32, NOBODY = -1 };
+typedef struct { int64_t place, count, process, output; } Piece;
+typedef struct { Print print; int64_t lender; } Version;
+
+/* Gives each page the first process that has the same content at its place, or NOBODY for zeros below `plain_end`.
+ * The pieces are sorted by cell, so that a page that many share is fetched from memory once. A place's page is its
+ * remainder by `plain_end`. `versions` has room for CELL for each process. Returns 0 or an errno. */
+int find_lenders(const Key *key, const int *memories, const Piece *pieces, size_t count, int64_t plain_end,
+                 Version *versions, int16_t *lenders) {
+    char buffer[CELL * PAGE] __attribute__((aligned(64)));
+    Print prints[CELL];
+    int known[CELL] = {0};
+    for (const Piece *it = pieces; it < pieces + count; it++) {
+        if (it > pieces && it->place / CELL != it[-1].place / CELL) memset(known, 0, sizeof known);
+        int error = move(0, memories[it->process], buffer, it->count * PAGE, it->place % plain_end * PAGE);
+        if (error) return error;
+        fingerprint(key, buffer, it->count, prints);
+        for (int page = 0; page < it->count; page++) {
+            int at = (it->place + page) % CELL, age = known[at] - 1;
+            while (age >= 0 && memcmp(&versions[age * CELL + at].print, prints + page, sizeof *prints)) age--;
+            if (age < 0) {
+                int is_free = it->place < plain_end && !(prints[page].half[0] | prints[page].half[1]);
+                versions[(age = known[at]++) * CELL + at] = (Version){prints[page], is_free ? NOBODY : it->process};
+            }
+            lenders[it->output + page] = versions[age * CELL + at].lender;
+        }
+    }
+    return 0;
+}
+
 /* It writes past the caches, which spares reading what is overwritten. */
 static void stream(char *to, const char *from, size_t size) {
 #ifdef __x86_64__
@@ -363,7 +394,9 @@ static int take_in(const Pass *pass, Task *task, Waiting *waiting, const char *b
     Row *row = task->rows + task->done;
     Print *prints = task->prints + row->prints.first;
     Span former = row->former < 0 ? (Span){0} : pass->former_spans[row->former];
-    fingerprint(pass->key, block, pages, prints);
+    for (size_t page = 0; page < pages; page++) /* a skipped page's part of the block holds anything */
+        if (row->skipped >> page & 1) prints[page] = none;
+        else fingerprint(pass->key, block + page * PAGE, 1, prints + page);
     memset(task->slots[task->done], 0, sizeof *task->slots);
     unsigned present = 0, were_present = 0, differ = 0;
     for (size_t page = 0; page < pages || page < former.count; page++) {
@@ -446,28 +479,30 @@ static int is_resident(const Task *task, Resident *known, uint64_t position) {
 
 /* It copies once, where /proc/PID/mem copies twice. But it would give a process its own copy of a page that it
  * shares, and cannot read one that the process has protected. */
-static int read_process(pid_t process, char *bytes, size_t size, off_t at) {
-    struct iovec here = {bytes, size}, there = {(void *)at, size};
-    return process_vm_readv(process, &here, 1, &there, 1, 0) == (ssize_t)size;
+static int read_process(pid_t process, const struct iovec *runs, int count, const char *buffer, off_t at) {
+    struct iovec there[PAGES / 2];
+    ssize_t size = 0;
+    for (int i = 0; i < count; size += runs[i++].iov_len)
+        there[i] = (struct iovec){(void *)(at + ((char *)runs[i].iov_base - buffer)), runs[i].iov_len};
+    return process_vm_readv(process, runs, count, there, count, 0) == size;
 }
 
 /* Reading a page that a process has never touched would make the kernel give it one. */
 static int read_block(Task *task, int file, const Row *row, char *buffer, size_t size, off_t at) {
-    unsigned skipped = row->skipped;
+    struct iovec runs[PAGES / 2];
+    int count = 0, error = 0;
+    for (size_t from = 0, to; from < size; from = to) {
+        unsigned is_skipped = row->skipped >> from / PAGE & 1;
+        for (to = from + PAGE; to < size && (row->skipped >> to / PAGE & 1) == is_skipped;) to += PAGE;
+        if (!is_skipped) runs[count++] = (struct iovec){buffer + from, (to < size ? to : size) - from};
+    }
     /* The last row is read from the file, which fails if the process has ended and another may have its id. */
     pid_t process = row->shared || task->done + 1 == task->count ? 0 : task->process;
-    for (size_t from = 0, to; from < size; from = to) {
-        unsigned is_skipped = skipped >> from / PAGE & 1;
-        for (to = from + PAGE; to < size && (skipped >> to / PAGE & 1) == is_skipped;) to += PAGE;
-        size_t length = (to < size ? to : size) - from;
-        int error = 0;
-        if (is_skipped) memset(buffer + from, 0, length);
-        else if (task->given) memcpy(buffer + from, task->given, length), task->given += to - from;
-        else if (!process || !read_process(process, buffer + from, length, task->start + at + from))
-            error = move(0, file, buffer + from, length, task->start + at + from);
-        if (error) return error;
-    }
-    return 0;
+    if (process && read_process(process, runs, count, buffer, task->start + at)) return 0;
+    for (struct iovec *run = runs; run < runs + count && !error; run++)
+        if (task->given) memcpy(run->iov_base, task->given, run->iov_len), task->given += run->iov_len + -run->iov_len % PAGE;
+        else error = move(0, file, run->iov_base, run->iov_len, task->start + at + ((char *)run->iov_base - buffer));
+    return error;
 }
 
 /* Goes on from row `done`. Returns 0, or the errno of the row at which it stopped. */

@@ -74,6 +74,7 @@ def calls() -> ctypes.CDLL:
     loaded.fingerprint.argtypes = c_void_p, c_void_p, c_size_t, c_void_p
     loaded.fingerprint_in.argtypes = c_void_p, c_int, c_void_p, c_size_t, c_void_p
     loaded.anchors.argtypes = c_void_p, c_void_p, c_size_t, c_void_p
+    loaded.find_lenders.argtypes = c_void_p, c_void_p, c_void_p, c_size_t, c_int64, c_void_p, c_void_p
     loaded.find_anchors.argtypes = c_void_p, c_size_t, c_void_p, c_void_p, c_size_t
     loaded.gather.argtypes = c_void_p, c_void_p, c_size_t, c_void_p
     loaded.read_slots.argtypes = (

@@ -92,7 +92,9 @@ def find(haystack: Array, needles: Array, order: Array | None = None) -> Array:
     return indices
 
 
-def in_parallel(work: Callable[[Item], object], items: Sequence[Item], max_threads: int) -> None:
+def in_parallel(
+    work: Callable[[Item], object], items: Sequence[Item], max_threads: int, are_long: bool = False
+) -> None:
     """Even after an error, no call is still running when this returns.
 
     Handing over the interpreter's lock is dear, so `work` should be a few long calls that release it.
@@ -110,7 +112,10 @@ def in_parallel(work: Callable[[Item], object], items: Sequence[Item], max_threa
         finally:
             pending.clear()
 
-    helpers = min(max_threads, len(os.sched_getaffinity(0)), len(items) // _ITEMS_PER_THREAD) - 1
+    helpers = (
+        min(max_threads, len(os.sched_getaffinity(0)), len(items) // (1 if are_long else _ITEMS_PER_THREAD))
+        - 1
+    )
     if helpers < 1:
         drain()
         return

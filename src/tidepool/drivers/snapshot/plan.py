@@ -77,11 +77,17 @@ def engines_memory(image: Path) -> int:
 
 
 def copy_image(directory: Path) -> dict[str, Pieces]:
-    copies: dict[str, Pieces] = {}
-    for name in os.listdir(directory / layout.IMAGE):
-        with folders.open_under(directory, path := f"{layout.IMAGE}/{name}") as file:
-            copies[path] = [(0, file.read())]
-    return copies
+    with folders.reached(directory, layout.IMAGE) as image:
+        return {f"{layout.IMAGE}/{name}": [(0, _content(f"{image}/{name}"))] for name in os.listdir(image)}
+
+
+def _content(path: str) -> bytes:
+    """The sandbox may have put a link or a pipe there, but no device."""
+    file = os.open(path, os.O_RDONLY | os.O_NOFOLLOW | os.O_NONBLOCK)
+    try:
+        return os.pread(file, os.fstat(file).st_size, 0)
+    finally:
+        os.close(file)
 
 
 def clear_image(directory: Path, keeping: str = "") -> None:

@@ -175,7 +175,7 @@ class SnapshotSandbox(Life[SnapshotRun]):
 
     def _clear_away(self) -> None:
         self._host_files.close()
-        self._memory.release()
+        self._memory.close()
         super()._clear_away()
 
     def _begin_image(self) -> None:

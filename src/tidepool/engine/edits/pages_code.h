@@ -10,6 +10,7 @@
 #define PAGES_SOCKET "pages.socket"
 #define PAGES_HUGE (2UL << 20)
 #define PAGES_LOCKED_IN_REHEARSAL (1UL << 20) /* a lock brings every page into being */
+#define PAGES_WATCHED_KB 2048 /* a process that shares less has it compared at every snapshot */
 #define PAGES_FEW_MAPPINGS 1000
 #define PAGES_LONGEST_SHARED (256UL << 30) /* every page of a shared mapping is asked about */
 
@@ -76,16 +77,28 @@ static int pages_receive(int line, void *to, size_t size)
 	return 0;
 }
 
-static int pages_tell(struct pages_request request, const void *rest, const int *files, int count)
+/* The dump. */
+
+static int pages_unanswered = -1; /* the dump goes on while the agent takes in one request */
+
+int pages_await_agent(void)
 {
 	char taken;
-	int line = pages_ask(request, rest, files, count), failed = line < 0 || pages_receive(line, &taken, 1);
+	int failed = pages_unanswered >= 0 && pages_receive(pages_unanswered, &taken, 1);
 
-	close_safe(&line);
+	close_safe(&pages_unanswered);
 	return -failed;
 }
 
-/* The dump. */
+static int pages_tell_ahead(struct pages_request request, const void *rest, const int *files, int count)
+{
+	return -(pages_await_agent() || (pages_unanswered = pages_ask(request, rest, files, count)) < 0);
+}
+
+static int pages_tell(struct pages_request request, const void *rest, const int *files, int count)
+{
+	return pages_tell_ahead(request, rest, files, count) ?: pages_await_agent();
+}
 
 int pages_give_file(int kind, uint64_t id, uint64_t device, int file)
 {
@@ -99,13 +112,28 @@ int pages_give_file(int kind, uint64_t id, uint64_t device, int file)
 	return -failed;
 }
 
-static int pages_give_mappings(int pid, struct pages_source *mappings, int count)
+/* Only the process can make a userfaultfd for its memory. With one, the agent learns which pages stay unwritten. */
+static int pages_make_watch(struct parasite_ctl *ctl, int *watch)
 {
-	int files[] = { open_proc(pid, "mem"), open_proc(pid, "pagemap"), open_proc(pid, "smaps") };
-	struct pages_request request = { PAGES_PROCESS, pid, 0, pid, count * sizeof(*mappings) };
-	int failed = (files[0] | files[1] | files[2]) < 0 || pages_tell(request, mappings, files, 3);
+	int *is_another = compel_parasite_args(ctl, int);
 
-	for (int i = 0; i < 3; i++)
+	if (compel_rpc_call(PARASITE_CMD_MAKE_WATCH, ctl))
+		return -1;
+	*watch = recv_fd(compel_rpc_sock(ctl));
+	if (compel_rpc_sync(PARASITE_CMD_MAKE_WATCH, ctl))
+		return close_safe(watch), -1;
+	if (*is_another)
+		close_safe(watch);
+	return 0;
+}
+
+static int pages_give_mappings(int pid, struct pages_source *mappings, int count, int watch)
+{
+	int files[] = { open_proc(pid, "mem"), open_proc(pid, "pagemap"), open_proc(pid, "smaps"), watch };
+	struct pages_request request = { PAGES_PROCESS, pid, 0, pid, count * sizeof(*mappings) };
+	int failed = (files[0] | files[1] | files[2]) < 0 || pages_tell_ahead(request, mappings, files, 3 + (watch >= 0));
+
+	for (int i = 0; i < 4; i++)
 		close_safe(files + i);
 	return -failed;
 }
@@ -116,6 +144,8 @@ static int pages_give_view(struct pages_request request, struct parasite_ctl *ct
 {
 	static struct { uint64_t start, offset; unsigned char resident[PAGES_PROBED_AT_ONCE]; } view;
 
+	if (pages_await_agent()) /* which first notes what is in swap */
+		return -1;
 	if (end - start > PAGES_LONGEST_SHARED) {
 		pr_err("A shared mapping is longer than %lu GiB\n", PAGES_LONGEST_SHARED >> 30);
 		return -1;
@@ -153,7 +183,8 @@ static int pages_give_process(int pid, struct vm_area_list *vmas, struct parasit
 {
 	cleanup_free struct pages_source *mappings = xmalloc((vmas->nr + 1) * sizeof(*mappings));
 	struct vma_area *vma;
-	int count = 0;
+	int count = 0, watch = -1;
+	unsigned long shared_kb = 0;
 
 	if (!mappings)
 		return -1;
@@ -178,9 +209,11 @@ static int pages_give_process(int pid, struct vm_area_list *vmas, struct parasit
 		mappings[count] = (struct pages_source){ e->start, e->end, flags, e->flags };
 		if (flags & MAPPING_OF_FILE)
 			mappings[count] = (struct pages_source){ e->start, e->end, flags, vma->vmst->st_ino, vma->vmst->st_dev, (e->start - e->pgoff) | 1 };
+		if (flags & MAPPING_PLAIN)
+			shared_kb += vma->shared_kb;
 		count++;
 	}
-	if (pages_give_mappings(pid, mappings, count))
+	if ((shared_kb >= PAGES_WATCHED_KB && pages_make_watch(ctl, &watch)) || pages_give_mappings(pid, mappings, count, watch))
 		return -1;
 	list_for_each_entry(vma, &vmas->h, list) {
 		VmaEntry *e = vma->e;
@@ -225,7 +258,7 @@ int pages_give_detached_segments(void)
 			continue;
 		if ((at = (long)shmat(id, NULL, SHM_RDONLY)) == -1)
 			return pages_fail("attach a segment");
-		if ((!given++ && pages_give_mappings(getpid(), NULL, 0)) ||
+		if ((!given++ && pages_give_mappings(getpid(), NULL, 0, -1)) ||
 		    pages_give_view(request, NULL, at, at + round_up(status.shm_segsz, PAGE_SIZE), 0, false))
 			return -1;
 	}

@@ -3,6 +3,7 @@
 import fcntl
 import json
 import os
+from contextlib import suppress
 
 from tidepool.drivers.snapshot.init import privileges
 from tidepool.drivers.snapshot.init.criu import Criu, Failed
@@ -21,6 +22,12 @@ if TYPE_CHECKING:
 
 LAST_PID = "/proc/sys/kernel/ns_last_pid"
 _SET_PIPE_SIZE, _GET_PIPE_SIZE = 1031, 1032
+
+
+def _prime_locks(job: Job) -> None:
+    """A first read of this waits 20 ms or more for the kernel's other CPUs, and one soon after it does not."""
+    with suppress(OSError), open("/proc/locks", "rb", buffering=0) as locks:
+        locks.read(1)
 
 
 class Snapshots:
@@ -57,7 +64,8 @@ class Snapshots:
             for part in self._parts:
                 part.anticipate(self._criu.image)
             words = ["dump", "--tree", str(REAPER_PID), "--leave-running"]
-            self._criu.run(words, [], {"fifo-waiters": waiters.identify, "frozen": check, "post-dump": save})
+            stages = {"seizing": _prime_locks, "fifo-waiters": waiters.identify}
+            self._criu.run(words, [], {**stages, "frozen": check, "post-dump": save})
         except Failed:
             explain_refusal()
             raise

@@ -9,6 +9,7 @@ from tidepool.checkpoint.errors import BadCopy
 from tidepool.checkpoint.virtual_files import Extract, Pieces, VirtualFiles
 from tidepool.drivers.snapshot.memory.collector import Collector
 from tidepool.drivers.snapshot.memory.filler import Filler
+from tidepool.drivers.snapshot.memory.writes import WriteWatch
 from tidepool.model.job import Cause, Outcome
 
 
@@ -17,13 +18,13 @@ class JobMemory:
 
     def __init__(self, image: Path) -> None:
         self.extracts: dict[str, Extract] = {}
-        self._image = image
+        self._image, self._writes = image, WriteWatch()
         self._collector: Collector | None = None
         self._filler: Filler | None = None
 
     def before_dump(self) -> None:
         self.release()
-        self._collector = Collector(self._image)
+        self._collector = Collector(self._image, self._writes)
 
     def gather(self, init: int) -> None:
         """Sets `extracts`, while the job is held. Raises `Declined` or `OSError`."""
@@ -49,6 +50,10 @@ class JobMemory:
             self._collector.close()
         if self._filler:
             self._filler.close()
+
+    def close(self) -> None:
+        self.release()
+        self._writes.close()
 
     def explained(self, outcome: Outcome) -> Outcome:
         """If a restore failed for want of pages, CRIU knows only that the agent hung up."""

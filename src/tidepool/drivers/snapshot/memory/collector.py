@@ -16,8 +16,9 @@ from typing import NamedTuple
 import msgspec
 
 from tidepool import linux, process_tree
+from tidepool.checkpoint.capture.held import MAX_THREADS
 from tidepool.checkpoint.disk.pages import write_all
-from tidepool.checkpoint.tables.arrays import PAGE, Array, equal_runs, find, np
+from tidepool.checkpoint.tables.arrays import PAGE, Array, equal_runs, in_parallel, np
 from tidepool.checkpoint.virtual_files import Extract, Pieces
 from tidepool.drivers.interface import Declined
 from tidepool.drivers.snapshot.identity.layout import CODE, CODE_SIZE, LOW_CODE
@@ -27,13 +28,19 @@ from tidepool.drivers.snapshot.memory.index import (
     HUGE_PAGES,
     MOST_FAMILIES,
     WINDOW_PAGES,
+    Spans,
     file_name,
+    in_order,
+    no_spans,
+    overlap,
     pages_of,
-    spans_of,
+    size_of,
+    union,
 )
 from tidepool.drivers.snapshot.memory.residence import Space
 from tidepool.drivers.snapshot.memory.sharing import LEAST_PAGES, Share, find_shares
 from tidepool.drivers.snapshot.memory.wire import Flag, Kind, Request, Server
+from tidepool.drivers.snapshot.memory.writes import WriteWatch
 
 LONGEST_SECONDS = 240.0  # from a dump's start, so that a snapshot is given up within five minutes
 _VIEW = struct.Struct("2Q")
@@ -51,7 +58,9 @@ class _View(NamedTuple):
 class Collector(Server):
     """Make it before the dump, and close it once the job goes on. Everything blocks."""
 
-    def __init__(self, image: Path) -> None:
+    def __init__(self, image: Path, writes: WriteWatch) -> None:
+        self._writes = writes
+        self._offered: dict[str, int] = {}  # a userfaultfd for each process that shares much
         self._open, self._turn = ExitStack(), threading.Lock()
         self._is_closed, self._deadline = False, time.monotonic() + LONGEST_SECONDS
         self._spaces: dict[int, tuple[str, Space]] = {}
@@ -104,9 +113,13 @@ class Collector(Server):
             self._spaces, self._extracts, self._index = {}, {}, index.Index({}, {})
 
     def _serve(self, request: Request, line: socket.socket) -> None:
-        files = [self._keep(file) for file in request.files]
+        files = [self._keep(file) for file in request.files[:3]]
         if request.kind is Kind.PROCESS:
             table, (memory, pagemap, smaps) = np.frombuffer(request.rest, np.int64).reshape(-1, 6), files
+            for watch in request.files[3:]:
+                if os.readlink(f"/proc/self/fd/{watch}") == "anon_inode:[userfaultfd]":
+                    self._offered[request.name] = os.dup(watch)
+                    self._open.callback(os.close, self._offered[request.name])
             self._sources[request.name] = table[:, 3:]
             self._spaces[request.pid] = (
                 request.name,
@@ -130,59 +143,73 @@ class Collector(Server):
 
     def _add_processes(self, spaces: dict[str, Space]) -> None:
         """The largest can share no more pages than the others do."""
-        largest = max(spaces, key=lambda name: int(np.diff(spaces[name].mappings).sum()), default="")
-        found = {name: space.find_pages() for name, space in spaces.items() if name != largest}
+        kept, found = self._writes.recall(spaces), dict[str, tuple[Spans, Spans]]()
+
+        def find(name: str, is_alone: bool = False) -> None:
+            found[name] = spaces[name].find_pages(kept.get(name, Share()).elsewhere(), is_alone)
+
+        sizes = {name: size_of(space.mappings) for name, space in spaces.items()}
+        largest = max(sizes, key=sizes.__getitem__, default="")
+        sharers = [name for name in self._offered if name in spaces and name not in kept and name != largest]
+        in_parallel(find, sharers, MAX_THREADS, are_long=True)
+        for name in spaces.keys() - {largest, *sharers}:  # on which threads would only take turns at Python
+            find(name)
         if spaces:
-            is_alone = sum(int(shared.sum()) for _, shared in found.values()) < LEAST_PAGES
-            found[largest] = spaces[largest].find_pages(is_alone)
+            find(largest, not kept and sum(size_of(shared) for _, shared in found.values()) < LEAST_PAGES)
         candidates, bases, families = {}, {}, dict[bytes, int]()
         for name, space in spaces.items():
-            pages, has_others = found[name]
-            pages = pages[has_others & _having(Flag.HERITABLE, space, pages)]
-            counts, its = _counts(space, pages), np.zeros(len(space.mappings), np.int64)
-            for at in np.flatnonzero((counts > 0) & (space.flags & Flag.PLAIN == 0)).tolist():
-                its[at] = families.setdefault(self._sources[name][at].tobytes(), len(families) + 1)
-            bases[name] = np.minimum(its, MOST_FAMILIES) * FAMILY_PAGES
-            places = np.sort(pages + np.repeat(bases[name], counts), kind="stable")
-            candidates[name] = space.memory, places[places < MOST_FAMILIES * FAMILY_PAGES]
-        shares = find_shares(candidates)
+            bases[name], places = np.zeros(len(space.mappings), np.int64), no_spans()
+            if size_of(shared := found[name][1]) >= LEAST_PAGES:
+                is_heritable = space.flags & Flag.HERITABLE != 0
+                is_odd = is_heritable & (space.flags & Flag.PLAIN == 0) & overlap(space.mappings, shared)
+                for at in np.flatnonzero(is_odd).tolist():
+                    family = families.setdefault(self._sources[name][at].tobytes(), len(families) + 1)
+                    bases[name][at] = min(family, MOST_FAMILIES) * FAMILY_PAGES
+                within = _within(space.mappings, shared)
+                places = shared + bases[name][within, None]
+                places = union([places[is_heritable[within] & (places[:, 0] < MOST_FAMILIES * FAMILY_PAGES)]])
+            candidates[name] = space.memory, places
+        shares = find_shares(candidates, kept)
         for name, space in spaces.items():
-            self._add_process(name, space, *found[name], shares.get(name) or Share(), bases[name])
+            self._add_process(name, space, *found[name], shares[name], bases[name])
+        self._writes.remember(spaces, shares, self._offered)
 
     def _add_process(
-        self, name: str, space: Space, pages: Array, has_others: Array, share: Share, bases: Array
+        self, name: str, space: Space, sole: Spans, shared: Spans, share: Share, bases: Array
     ) -> None:
         """`bases` has the first place of each mapping's family."""
-        own, sole = pages, pages[~has_others]
-        borrowed = np.concatenate([share.lent[:0], *share.borrowed.values()]) % FAMILY_PAGES
-        common = pages_of(np.sort(np.concatenate([borrowed, share.lent % FAMILY_PAGES]), axis=0))
-        inheriting = (space.mappings + bases[:, None])[_counts(space, common) > 0]
-        if len(borrowed):
-            is_own = find(pages_of(np.sort(borrowed, axis=0)), pages) < 0
-            own, has_others = pages[is_own], has_others[is_own]
-        windows = []
+        mappings, places = space.mappings, space.mappings + bases[:, None]
+        has_content, inheriting = overlap(mappings, sole) | overlap(mappings, shared), no_spans()
+        is_of_file = space.flags & Flag.OF_FILE != 0
+        over_files = in_order([each[is_of_file[_within(mappings, each)]] for each in (sole, shared)])
+        if share.borrowed or len(share.lent):
+            is_inheriting = overlap(places, union([share.lent, *share.borrowed.values()]))
+            inheriting, has_content = np.sort(places[is_inheriting], axis=0), has_content | is_inheriting
+        if len(elsewhere := share.elsewhere()):
+            shared = union([shared], union([elsewhere % FAMILY_PAGES]))
+        with_others, windows = pages_of(shared), []
+        own = np.sort(np.concatenate([pages_of(sole), with_others]), kind="stable")
         for start, stop in equal_runs(own // WINDOW_PAGES):
             windows.append(window := int(own[start]) // WINDOW_PAGES)
-            its = own[start:stop] - (first := window * WINDOW_PAGES)
+            first = window * WINDOW_PAGES
             self._extracts[file_name(name, window)] = Extract(
                 space.memory,
                 WINDOW_PAGES * PAGE,
                 first * PAGE,
-                its,
+                own[start:stop] - first,
                 self._ids[name],
-                its[has_others[start:stop]],
+                with_others[with_others // WINDOW_PAGES == window] - first,
             )
-        firsts = np.flatnonzero(sole[: 1 - HUGE_PAGES] & HUGE_PAGES - 1 == 0)
-        is_full = sole[firsts + HUGE_PAGES - 1] - sole[firsts] == HUGE_PAGES - 1
+        huge = (sole[sole[:, 1] - sole[:, 0] >= HUGE_PAGES] + np.array([HUGE_PAGES - 1, 0])) & -HUGE_PAGES
         self._index.processes[name] = index.Process(
             windows=windows,
-            mappings=index.encode(space.mappings[_counts(space, pages) > 0]),
-            inheriting=index.encode(np.sort(inheriting, axis=0)),
+            mappings=index.encode(mappings[has_content]),
+            inheriting=index.encode(inheriting),
             inherited=b"",
             lent=index.encode(share.lent),
             borrowed={lender: index.encode(spans) for lender, spans in share.borrowed.items()},
-            over_files=index.encode(spans_of(pages[_having(Flag.OF_FILE, space, pages)])),
-            huge=index.encode(spans_of(sole[firsts[is_full]] // HUGE_PAGES) * HUGE_PAGES),
+            over_files=index.encode(over_files),
+            huge=index.encode(huge[huge[:, 0] < huge[:, 1]]),
         )
 
     def _add_views(self, name: str, views: list[_View]) -> None:
@@ -212,6 +239,11 @@ class Collector(Server):
         self._extracts |= {file_name(name, number): part for number, part in enumerate(parts)}
 
 
+def _within(mappings: Spans, spans: Spans) -> Array:
+    """The index of each span's mapping."""
+    return np.searchsorted(mappings[:, 1], spans[:, 0], side="right")
+
+
 def _ids_here(init: int) -> dict[int, int]:
     """By the ids that the engine sees, which are those of process 1's namespace."""
     own, *others = (
@@ -219,12 +251,3 @@ def _ids_here(init: int) -> dict[int, int]:
         for pid in process_tree.tree(init)
     )
     return {int(ids[len(own) - 1]): int(ids[0]) for ids in others if len(ids) == len(own) > 0}
-
-
-def _counts(space: Space, pages: Array) -> Array:
-    """How many of its pages each mapping has."""
-    return np.diff(np.searchsorted(pages, space.mappings))[:, 0]
-
-
-def _having(flag: Flag, space: Space, pages: Array) -> Array:
-    return np.repeat(space.flags & flag != 0, _counts(space, pages))

@@ -17,14 +17,23 @@ from tidepool.checkpoint.capture.native import address
 from tidepool.checkpoint.tables.arrays import PAGE, Array, np
 from tidepool.checkpoint.tables.entries import MAX_PAGES
 from tidepool.drivers.interface import Declined
-from tidepool.drivers.snapshot.memory.index import HUGE_PAGES, Spans, pages_of, union
+from tidepool.drivers.snapshot.memory.index import (
+    HUGE_PAGES,
+    Spans,
+    flagged,
+    in_order,
+    no_spans,
+    overlap,
+    size_of,
+    union,
+)
 from tidepool.drivers.snapshot.memory.wire import Flag
 
 # The top byte of an entry of /proc/PID/pagemap:
 _PRESENT, _SWAPPED, _OF_FILE, _EXCLUSIVE = 0x80, 0x40, 0x20, 0x01
 _PAGEMAP_SCAN = 0xC0606610  # from Linux 6.7
 _SCAN = struct.Struct("12Q")
-_IS_PRESENT, _IS_SWAPPED, _IS_ZERO_PAGE = 8, 16, 32
+_IS_WATCHED, _IS_WRITTEN, _IS_PRESENT, _IS_SWAPPED, _IS_ZERO_PAGE = 1, 2, 8, 16, 32
 _REGIONS_AT_ONCE = 16384
 _LONG_PAGES = 2**14  # a longer mapping is first searched for the parts that are in use
 _READ_PAGES = 2**19
@@ -45,36 +54,45 @@ class Space:
     deadline: float = inf  # for finding its pages, while the job stands still
     _swapped_before: list[tuple[int, int]] = field(default_factory=list)
 
-    def find_pages(self, is_alone: bool = False) -> tuple[Array, Array]:
-        """Their numbers in order, and for each whether another process may have it too.
+    def find_pages(self, known: Spans, is_alone: bool = False) -> tuple[Spans, Spans]:
+        """But for the `known` ones: those that are its alone, and those that another process may have too.
 
-        Asking that takes 40 ms a GB, so it is not asked about the long mappings of one that `is_alone`.
+        No span leaves its mapping.
+        Asking that takes 20 ms a GB, so it is not asked about the long mappings of one that `is_alone`.
         """
         is_whole = self.flags & Flag.WHOLE != 0
-        listed, is_left = [self.mappings[is_whole]], ~is_whole
-        is_long = np.diff(self.mappings)[:, 0] > _LONG_PAGES
-        for at in np.flatnonzero(is_alone & is_left & is_long & (self.flags & Flag.PLAIN != 0)).tolist():
+        sole, shared, is_left = [_cut(self.mappings[is_whole], known)], [no_spans()], ~is_whole
+        is_long = self.mappings[:, 1] - self.mappings[:, 0] > _LONG_PAGES
+        for at in np.flatnonzero(is_left & is_long & (self.flags & Flag.PLAIN != 0)) if is_alone else ():
             if (spans := self._scanned(*self.mappings[at].tolist())) is not None:
-                listed.append(spans)
+                sole.append(spans)
                 is_left[at] = False
-        _require_few(sum(int(np.diff(spans).sum()) for spans in listed))
-        found = [pages_of(spans) * 2 for spans in listed]
-        for pieces in self._batches(self.mappings[is_left]):
+        _require_few(count := sum(map(size_of, sole)))
+        for pieces in self._batches(_cut(self.mappings[is_left], known)):
             self._require_time()
-            entries = b"".join(
+            # An empty entry ends each piece, so that no run reaches into the next.
+            entries = bytes(8).join(
                 os.pread(self.pagemap, 8 * (stop - start), 8 * start) for start, stop in pieces
             )
-            spans, states = np.array(pieces), np.frombuffer(entries, np.uint8)[7::8]
-            stops = np.cumsum(spans[:, 1] - spans[:, 0])
+            spans, states = np.array(pieces), np.frombuffer(entries, np.uint8)[7::8].copy()
+            stops = np.cumsum(spans[:, 1] - spans[:, 0] + 1) - 1
             if len(states) != stops[-1]:
                 raise ProcessLookupError("A process has ended while it was held")
-            places = np.flatnonzero((states >= _SWAPPED) & (states & _OF_FILE == 0))
-            counts = np.diff(np.searchsorted(places, stops), prepend=0)
-            pages = places + np.repeat(spans[:, 1] - stops, counts)
-            found.append(pages * 2 + (states[places] & _EXCLUSIVE == 0))
-            _require_few(sum(map(len, found)))
-        both = np.sort(np.concatenate(found), kind="stable")
-        return both >> 1, (both & 1).astype(bool)
+            is_own, is_sole = (states >= _SWAPPED) & (states & _OF_FILE == 0), states & _EXCLUSIVE != 0
+            for found, flags in ((sole, is_own & is_sole), (shared, is_own & ~is_sole)):
+                runs = flagged(flags)
+                found.append(runs + (spans[:, 1] - stops)[np.searchsorted(stops, runs[:, :1])])
+            _require_few(count := count + int(np.count_nonzero(is_own)))
+        return in_order(sole), np.concatenate(shared)
+
+    def unwritten(self, mappings: Spans) -> Spans:
+        """The pages in memory that a `WriteWatch` has protected, and that nothing has written since."""
+        wanted = _IS_WATCHED | _IS_PRESENT
+        return union(
+            spans
+            for start, stop in mappings.tolist()
+            for spans in self._scan(start * PAGE, stop * PAGE, _IS_WRITTEN, wanted)
+        )
 
     def note_swap(self) -> None:
         """Before `mincore` is asked, as a page that it misses may be back before `has_swapped` is."""
@@ -125,24 +143,37 @@ class Space:
 
     def _scanned(self, start: int, stop: int) -> Spans | None:
         """The pages that a mapping has in memory or in swap. None before Linux 6.7."""
-        is_of_file = self.flags[np.searchsorted(self.mappings[:, 0], start)] & Flag.OF_FILE
+        is_of_file = self.flags[np.searchsorted(self.mappings[:, 1], start, side="right")] & Flag.OF_FILE
         try:
-            return union(self._scan(start * PAGE, stop * PAGE, 0 if is_of_file else _IS_ZERO_PAGE))
+            found = self._scan(start * PAGE, stop * PAGE, 0 if is_of_file else _IS_ZERO_PAGE)
+            return np.concatenate([no_spans(), *found])
         except OSError as error:
             if error.errno != errno.ENOTTY:
                 raise
             return None
 
-    def _scan(self, start: int, stop: int, unwanted: int) -> Iterator[Spans]:
+    def _scan(self, start: int, stop: int, unwanted: int, needed: int = 0) -> Iterator[Spans]:
         regions = np.empty((_REGIONS_AT_ONCE, 3), np.int64)
         count = len(regions)
         while count == len(regions) and start < stop:
             self._require_time()
-            wanted = unwanted, unwanted, _IS_PRESENT | _IS_SWAPPED, 0
+            wanted = unwanted, unwanted | needed, _IS_PRESENT | _IS_SWAPPED, 0
             question = _SCAN.pack(_SCAN.size, 0, start, stop, 0, address(regions), len(regions), 0, *wanted)
             count = fcntl.ioctl(self.pagemap, _PAGEMAP_SCAN, bytearray(question))
             yield regions[:count, :2] // PAGE
             start = int(regions[count - 1, 1])  # the kernel's own word for that can be too low
+
+
+def _cut(mappings: Spans, unwanted: Spans) -> Spans:
+    """What is left of each. Unlike `union`, it keeps neighbours apart."""
+    if not len(unwanted):
+        return mappings
+    left = union([mappings], unwanted)
+    seams = mappings[1:, 0][mappings[1:, 0] == mappings[:-1, 1]]
+    seams = seams[
+        overlap(np.stack([seams - 1, seams], 1), left) & overlap(np.stack([seams, seams + 1], 1), left)
+    ]
+    return np.sort(np.concatenate([left.reshape(-1), seams, seams])).reshape(-1, 2)
 
 
 def _is_swap_in_use() -> bool:

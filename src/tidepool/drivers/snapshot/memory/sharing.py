@@ -2,84 +2,117 @@
 
 Only root is told which physical page is which. But the kernel says which pages have another user, and those
 are compared with the other processes' at the same place. A place has a version for each content, since a
-parent may rewrite it between forks.
+parent may rewrite it between forks. What has been compared once is then watched for writes.
 """
 
 from __future__ import annotations
 
+from collections import defaultdict
 from dataclasses import dataclass, field
 
 from tidepool.checkpoint.capture import native
 from tidepool.checkpoint.capture.held import MAX_THREADS
-from tidepool.checkpoint.tables.arrays import Array, find, in_parallel, np
-from tidepool.drivers.snapshot.memory.index import FAMILY_PAGES, Spans, spans_of, union
+from tidepool.checkpoint.capture.native import address
+from tidepool.checkpoint.tables.arrays import Array, in_parallel, np
+from tidepool.drivers.snapshot.memory.index import (
+    FAMILY_PAGES,
+    Spans,
+    common,
+    no_spans,
+    pages_of,
+    size_of,
+    union,
+)
 
 LEAST_PAGES = 256  # of a process, to be worth comparing
-_PAGES_AT_ONCE = 1024
+_CELL, _NOBODY, _VERSION_BYTES = 32, -1, 24  # as in native.c
+_PIECES_AT_ONCE = 128
 
 
 @dataclass
 class Share:
     """In places."""
 
-    lent: Spans = field(default_factory=lambda: union([]))  # saved as this process's own
+    lent: Spans = field(default_factory=no_spans)  # saved as this process's own
     borrowed: dict[str, Spans] = field(default_factory=dict)  # by lender
+    zeros: Spans = field(default_factory=no_spans)  # of plain memory, which need no saving
+
+    def elsewhere(self) -> Spans:
+        """The pages that need not be read from this process."""
+        return union([self.zeros, *self.borrowed.values()]) if self.borrowed else self.zeros
 
 
-class _Versions:
-    """At most one for each place."""
-
-    def __init__(self) -> None:
-        self.places, self.prints = np.zeros(0, np.int64), np.zeros((0, 2), np.uint64)
-        self.lenders, self.is_lent = np.zeros(0, np.int32), np.zeros(0, bool)
-
-    def match(self, process: int, places: Array, prints: Array) -> Array:
-        """Each page's lender, which is `process` where the place was free, or -1 where it has another."""
-        rows, lenders = find(self.places, places), np.full(len(places), -1, np.int32)
-        is_new, is_same = rows < 0, rows >= 0
-        is_same[is_same] = (self.prints[rows[is_same]] == prints[is_same]).all(axis=1)
-        self.is_lent[rows[is_same]] = True
-        lenders[is_same], lenders[is_new] = self.lenders[rows[is_same]], process
-        if is_new.any():
-            at = np.searchsorted(self.places, places[is_new])
-            self.places = np.insert(self.places, at, places[is_new])
-            self.prints = np.insert(self.prints, at, prints[is_new], axis=0)
-            self.lenders = np.insert(self.lenders, at, process)
-            self.is_lent = np.insert(self.is_lent, at, False)
-        return lenders
+def still_true(shares: dict[str, Share], unwritten: dict[str, Spans]) -> dict[str, Share]:
+    """Of an earlier snapshot's shares, given the pages that are as they were then."""
+    kept = {name: Share(zeros=common(shares[name].zeros, its)) for name, its in unwritten.items()}
+    for name, its in unwritten.items():
+        for lender, spans in shares[name].borrowed.items():
+            if len(spans := common(common(spans, its), unwritten.get(lender, no_spans()))):
+                kept[name].borrowed[lender] = spans
+    return _with_lent(kept)
 
 
-def find_shares(candidates: dict[str, tuple[int, Array]]) -> dict[str, Share]:
-    """For each process, the descriptor of its memory and, in order, the places that it may share."""
-    names = [name for name, (_, places) in candidates.items() if len(places) >= LEAST_PAGES]
-    if len(names) < 2:
-        return {}
-    key, layers, shares = native.Key(), list[_Versions](), {name: Share() for name in names}
-    for process, name in enumerate(names):
-        memory, places = candidates[name]
-        prints, lenders = _fingerprints(key, memory, places % FAMILY_PAGES), np.full(len(places), process)
-        left, depth = np.flatnonzero(prints.any(axis=1) | (places >= FAMILY_PAGES)), 0  # plain zeros are free
-        while len(left):
-            if depth == len(layers):
-                layers.append(_Versions())
-            lenders[left] = layers[depth].match(process, places[left], prints[left])
-            left, depth = left[lenders[left] < 0], depth + 1
-        for lender in np.unique(lenders[lenders != process]).tolist():
-            shares[name].borrowed[names[lender]] = spans_of(places[lenders == lender])
-    for layer in layers:
-        for lender in np.unique(layer.lenders[layer.is_lent]).tolist():
-            share = shares[names[lender]]
-            share.lent = union(
-                [share.lent, spans_of(layer.places[layer.is_lent & (layer.lenders == lender)])]
-            )
+def find_shares(candidates: dict[str, tuple[int, Spans]], kept: dict[str, Share]) -> dict[str, Share]:
+    """For each process, the descriptor of its memory and the places that it may share, besides `kept`."""
+    sizes = {name: size_of(places) for name, (_, places) in candidates.items()}
+    wanted = {name: candidates[name][1] for name in sizes if sizes[name] >= LEAST_PAGES}
+    contested = _in_several(list(wanted.values()))
+    wanted = {name: spans for name in wanted if len(spans := common(wanted[name], contested))}
+    names, shares = list(wanted), {name: kept.get(name) or Share() for name in candidates}
+    all_lenders = _lenders([candidates[name][0] for name in names], list(wanted.values())) if names else []
+    for (name, places), lenders in zip(wanted.items(), all_lenders, strict=True):
+        share = shares[name]
+        for lender, spans in _by_lender(places, lenders).items():
+            spans = union([spans], share.lent)  # which others go on borrowing
+            if lender == _NOBODY:
+                share.zeros = union([share.zeros, spans])
+            elif names[lender] != name and len(spans):
+                share.borrowed[names[lender]] = union([share.borrowed.get(names[lender], no_spans()), spans])
+    return _with_lent(shares)
+
+
+def _with_lent(shares: dict[str, Share]) -> dict[str, Share]:
+    loans = defaultdict(list)
+    for share in shares.values():
+        for lender, spans in share.borrowed.items():
+            loans[lender].append(spans)
+    for lender, all_spans in loans.items():
+        shares[lender].lent = union(all_spans)
     return shares
 
 
-def _fingerprints(key: native.Key, memory: int, pages: Array) -> Array:
-    prints = np.empty((len(pages), 2), np.uint64)
+def _in_several(all_spans: list[Spans]) -> Spans:
+    starts, stops = np.sort(np.concatenate([no_spans(), *all_spans]).T, kind="stable")
+    return union([np.stack([starts[1:], stops[:-1]], axis=1)])
 
-    def take(at: int) -> None:
-        prints[at : at + _PAGES_AT_ONCE] = key.fingerprints_in(memory, pages[at : at + _PAGES_AT_ONCE])
 
-    in_parallel(take, range(0, len(pages), _PAGES_AT_ONCE), MAX_THREADS)
-    return prints
+def _lenders(memories: list[int], all_places: list[Spans]) -> list[Array]:
+    """For each page of each process, the number of the first that has the same there."""
+    spans, files = np.concatenate(all_places), np.array(memories, np.int32)
+    cells = (spans + np.array([0, _CELL - 1])) // _CELL
+    of_span, cells = np.repeat(np.arange(len(spans)), cells[:, 1] - cells[:, 0]), pages_of(cells)
+    starts = np.maximum(spans[of_span, 0], cells * _CELL)
+    counts = np.minimum(spans[of_span, 1], (cells + 1) * _CELL) - starts
+    processes = np.repeat(np.arange(len(files)), list(map(len, all_places)))[of_span]
+    order = np.argsort(cells, kind="stable")
+    pieces, cells = np.stack([starts, counts, processes, np.cumsum(counts) - counts], 1)[order], cells[order]
+    edges = [*np.unique(np.searchsorted(cells, cells[::_PIECES_AT_ONCE])).tolist(), len(cells)]
+    key, lenders = native.Key(), np.empty(int(counts.sum()), np.int16)
+
+    def compare(task: int) -> None:
+        some = pieces[edges[task] : edges[task + 1]]
+        versions = np.empty(len(files) * _CELL * _VERSION_BYTES, np.uint8)
+        inputs = address(key.bytes), address(files), address(some), len(some), FAMILY_PAGES
+        native.check(native.calls().find_lenders(*inputs, address(versions), address(lenders)))
+
+    assert len(files) < 2**15
+    in_parallel(compare, range(len(edges) - 1), MAX_THREADS)
+    return np.split(lenders, np.cumsum(list(map(size_of, all_places)))[:-1])
+
+
+def _by_lender(places: Spans, lenders: Array) -> dict[int, Spans]:
+    ends = np.cumsum(places[:, 1] - places[:, 0])
+    stops = np.union1d(np.flatnonzero(lenders[1:] != lenders[:-1]) + 1, ends)
+    starts = np.append(0, stops[:-1])
+    spans = np.stack([starts, stops], axis=1) + (places[:, 1] - ends)[np.searchsorted(ends, stops), None]
+    return {lender: spans[lenders[starts] == lender] for lender in np.unique(lenders[starts]).tolist()}

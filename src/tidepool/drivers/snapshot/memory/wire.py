@@ -95,7 +95,7 @@ class Server(ABC):
     def _answer(self, line: socket.socket) -> None:
         files: list[int] = []
         try:
-            head, files, _, _ = socket.recv_fds(line, _REQUEST.size, 3)
+            head, files, _, _ = socket.recv_fds(line, _REQUEST.size, 4)
             kind, number, device, pid, size = _REQUEST.unpack(head)
             with line.makefile("rb") as stream:
                 if len(rest := stream.read(min(size, _MOST_REQUEST_BYTES))) != size:

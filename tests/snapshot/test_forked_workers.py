@@ -1,0 +1,73 @@
+"""What forked workers share is compared once, and again only where something may have changed it."""
+
+import os
+
+import pytest
+
+from tests.snapshot.test_memory import TOOLS
+from tidepool.drivers.snapshot.memory import sharing, writes
+
+PROGRAM = f"""{TOOLS}
+first, second = new(4 * MIB), new(4 * MIB, PRIVATE | NORESERVE)  # which cannot become one mapping
+put(first, noise(3 * MIB) + bytes(MIB)), put(second, noise(4 * MIB, 1))
+def digest(): return hashlib.sha1(get(first, 4 * MIB) + get(second, 4 * MIB)).digest()
+def shift(source, to): assert libc.mremap(L(source), L(4 * MIB), L(4 * MIB), 3, L(to)) != -1
+def write(): put(first + 9 * P, b"new"), put(first + 3 * MIB + P, b"new")
+def write_and_fork():
+    write()
+    if not os.fork(): time.sleep(1000)
+def read_into(): open("/dev/urandom", "rb", 0).readinto(view(second + P, 40 * P))
+def drop_and_read(): libc.madvise(L(second + MIB), MIB, 4), digest()
+def swap():
+    shift(first, spare := new(4 * MIB)), shift(second, first), shift(spare, second)
+def map_anew():
+    assert libc.mmap(L(first), L(4 * MIB), 3, PRIVATE | 0x10, -1, L(0)) == first
+    put(first, noise(MIB, 2))
+def nothing(): pass
+answers, answer = os.pipe()
+def work(change):
+    (gate, opener) = os.pipe()
+    if os.fork(): return opener
+    os.read(gate, 1), change()
+    wanted = digest()
+    os.write(answer, b"."), os.read(gate, 1), os.write(answer, b"y" if digest() == wanted else b"n")
+    time.sleep(1000)
+def ask(gates): return b"".join(os.write(gate, b".") and os.read(answers, 1) for gate in gates)
+gates = list(map(work, (nothing, write, write_and_fork, read_into, drop_and_read, swap, map_anew, nothing)))
+move()
+ask(gates)
+put(first + MIB, noise(MIB, 3))  # the parent, which lent those pages
+ask(late := [work(nothing), work(write)])
+wanted = digest()
+move()
+print(ask(gates + late).decode(), digest() == wanted, flush=True)
+time.sleep(1000)
+"""
+
+
+@pytest.mark.parametrize("can_watch", [True, False])
+async def test_every_way_of_changing_shared_pages_is_seen(start, monkeypatch, can_watch):
+    compared, lenders = [], sharing._lenders
+
+    def counting(memories, all_places):
+        compared[-1] += sum(map(sharing.size_of, all_places))
+        return lenders(memories, all_places)
+
+    monkeypatch.setattr(sharing, "_lenders", counting)
+    if not can_watch:
+        monkeypatch.setattr(writes, "_HANDSHAKE", bytes(24))
+    elif tuple(map(int, os.uname().release.split(".")[:2])) < (6, 7):
+        pytest.skip("this kernel cannot track writes")
+    job = await start(python=PROGRAM)
+    for is_last in (False, True):
+        assert await job.at_move()
+        for _ in range(2):
+            compared.append(0)
+            saved = await job.save()
+        if is_last:
+            await job.restore(saved)
+        job.go_on()
+    assert await job.until(lambda: job.stdout.endswith("\n"))
+    assert job.stdout == "y" * 10 + " True\n"
+    assert compared[0] > 9 * 2048
+    assert (max(compared[1], compared[3]) < compared[0] / 3) == can_watch, compared
