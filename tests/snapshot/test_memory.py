@@ -13,6 +13,7 @@ import pytest
 from tests.checkpoint.copy_helpers import JOB
 from tidepool.checkpoint.capture.tracker import Tracker
 from tidepool.checkpoint.errors import BadCopy
+from tidepool.checkpoint.tables.spans import union
 from tidepool.checkpoint.virtual_files import VirtualFiles
 from tidepool.drivers.snapshot.memory import index, residence
 from tidepool.model.job import Cause, Outcome
@@ -261,4 +262,4 @@ def test_lists_of_pages_behave_as_sets(seed):
     rng = random.Random(seed)
     sets = [set(rng.sample(range(40), rng.randrange(41))) for _ in range(4)]
     *some, other = (index.decode(index.encode(index.spans_of(np.array(sorted(each), int)))) for each in sets)
-    assert index.pages_of(index.union(some, without=other)).tolist() == sorted(set.union(*sets[:3]) - sets[3])
+    assert index.pages_of(union(some, without=other)).tolist() == sorted(set.union(*sets[:3]) - sets[3])

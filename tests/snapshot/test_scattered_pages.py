@@ -5,9 +5,9 @@ from random import Random
 import pytest
 
 from tidepool.checkpoint.tables.arrays import np
+from tidepool.checkpoint.tables.spans import pages_of, spans_of, union
 from tidepool.drivers.interface import Declined
 from tidepool.drivers.snapshot.memory import collector
-from tidepool.drivers.snapshot.memory.index import pages_of, spans_of, union
 
 SCATTERED = """import mmap
 table = mmap.mmap(-1, 40_000 << 16, mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS | 0x4000)

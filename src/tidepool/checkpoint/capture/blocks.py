@@ -7,10 +7,12 @@ import errno
 import mmap
 import os
 import threading
-from collections.abc import Callable
+from bisect import bisect_left, bisect_right
+from collections.abc import Callable, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import dataclass
 from functools import partial
+from itertools import pairwise
 
 from tidepool.checkpoint.capture import native
 from tidepool.checkpoint.capture.head_start import HeadStart
@@ -18,8 +20,9 @@ from tidepool.checkpoint.capture.held import MAP_NORESERVE, MAX_THREADS, HeldPag
 from tidepool.checkpoint.capture.imprint import Imprint
 from tidepool.checkpoint.capture.mappings import Mapping
 from tidepool.checkpoint.capture.native import address
+from tidepool.checkpoint.capture.rot import name_words
 from tidepool.checkpoint.errors import BadCopy, NoCopy
-from tidepool.checkpoint.tables.arrays import BLOCK, BLOCK_PAGES, PAGE, Array, batches, np
+from tidepool.checkpoint.tables.arrays import BLOCK, BLOCK_PAGES, PAGE, Array, equal_runs, np
 from tidepool.checkpoint.tables.entries import MAX_BLOCKS
 from tidepool.checkpoint.tables.manifest import NAME_BYTES
 
@@ -125,18 +128,38 @@ class Readers:
         (done := Future[None]()).set_result(None)
         return done
 
+    def content_if_not_wanted(self, blocks: Blocks) -> int | None:
+        """The sum of their formers' `name_words`, unless pages of those must be held even if unchanged."""
+        formers = blocks.rows["former"][blocks.rows["former"] >= 0]
+        is_dirty = self._dirty is not None and self._dirty[formers].any()
+        if not self._formers or self._pass.hold != native.HOLD_CHANGED or is_dirty:
+            return None
+        return int(
+            name_words(self._formers.manifest.names.view(np.uint8).reshape(-1, NAME_BYTES)[formers]).sum()
+        )
+
     def read(self, blocks: Blocks, files: Files) -> list[Future[None]]:
+        return self.read_each(blocks, [files], np.array([0, len(blocks.rows)]))
+
+    def read_each(self, blocks: Blocks, all_files: Sequence[Files], edges: Array) -> list[Future[None]]:
+        """Each of `all_files` has the rows from its edge to the next."""
         left = blocks.rows["size"] - blocks.rows["position"].astype(np.uint64) * BLOCK
         counts = (np.minimum(left, BLOCK).astype(np.int64) + PAGE - 1) // PAGE
         with self._counting:
             first, self._print_count = self._print_count, self._print_count + int(counts.sum())
             assert self._print_count <= _MOST_PRINTS
         blocks.rows["prints"] = np.stack([first + np.cumsum(counts) - counts, counts], axis=1)
-        pages = np.where(left < BLOCK, left // PAGE + 1 + _FILE_COST, BLOCK_PAGES).astype(np.int32)
-        parts = batches(np.arange(len(pages)), pages, TASK_PAGES - 2 * BLOCK_PAGES, TASK_PAGES)
-        spans = [slice(int(part[0]), int(part[-1]) + 1) for part in parts]
+        pages = np.where(left < BLOCK, left // PAGE + 1 + _FILE_COST, BLOCK_PAGES).astype(np.int64)
         self._pages += int(pages.sum())
-        return [self.begin(partial(self._read, blocks, span, files)) for span in spans]
+        bounds = edges.tolist()
+
+        def read(start: int, stop: int) -> None:
+            low, high = bisect_right(bounds, start), bisect_left(bounds, stop)
+            for at, span in enumerate(pairwise([start, *bounds[low:high], stop]), low - 1):
+                self._read(blocks, slice(*span), all_files[at])
+
+        tasks = equal_runs((np.cumsum(pages) - pages) // (TASK_PAGES - 2 * BLOCK_PAGES))
+        return [self.begin(partial(read, *task)) for task in tasks]
 
     def stop(self) -> None:
         """No thread is still at work when this returns."""

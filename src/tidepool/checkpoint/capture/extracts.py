@@ -8,14 +8,17 @@ from bisect import bisect_right
 from collections.abc import Iterable, Iterator, Mapping
 from concurrent.futures import Future
 from functools import partial
+from itertools import pairwise
 
 from tidepool.checkpoint.capture.blocks import Blocks, Files, Readers
 from tidepool.checkpoint.capture.imprint import Formers
 from tidepool.checkpoint.capture.scan import data_blocks, require_few
 from tidepool.checkpoint.restore.pinned import PinnedFiles
 from tidepool.checkpoint.tables.arrays import BLOCK, BLOCK_PAGES, Array, np, to_masks
-from tidepool.checkpoint.tables.entries import Entry, Kind
+from tidepool.checkpoint.tables.entries import MAX_FILE_BYTES, Entry, Kind
 from tidepool.checkpoint.virtual_files import FOLDERS, Extract
+
+_FILE_BLOCKS = MAX_FILE_BYTES // BLOCK
 
 
 class VirtualFileScan:
@@ -26,17 +29,21 @@ class VirtualFileScan:
         self._block_count = 0
 
     def run(self, extracts: Mapping[str, Extract]) -> None:
-        for name, former in self._with_formers(extracts):
-            extract = extracts[name]
-            blocks = self._add(name, extract.size, *_blocks_of(extract))
-            if self._formers:
-                former = former if former >= 0 else self._formers.of_like_size(extract.size)
-                blocks.rows["former"] = self._formers.rows(np.array([former]), blocks.rows["position"])
-            if extract.shared is not None and len(extract.shared):
-                positions, masks = _masks_of(extract.shared)
-                blocks.rows["shared"][np.searchsorted(blocks.rows["position"], positions)] = masks
-            files = Files(file=extract.descriptor, start=extract.start, process=extract.process)
-            self._tasks += self._readers.read(blocks, files)
+        listed = list(self._with_formers(extracts))
+        files = [extracts[name] for name, _ in listed]
+        blocks, edges = _blocks_of(files)
+        if self._formers:
+            like = self._formers.of_like_size
+            formers = np.array(
+                [at if at >= 0 else like(extracts[name].size) for name, at in listed], np.int64
+            )
+            blocks.rows["former"] = self._formers.rows(
+                formers.repeat(np.diff(edges)), blocks.rows["position"]
+            )
+        for (name, _), each, span in zip(listed, files, pairwise(edges.tolist()), strict=True):
+            self._add(name, each.size, blocks.take(slice(*span)))
+        sources = [Files(file=each.descriptor, start=each.start, process=each.process) for each in files]
+        self._tasks += self._readers.read_each(blocks, sources, edges)
         self._wait()
 
     def run_over_copy(self, pinned: PinnedFiles) -> None:
@@ -44,7 +51,9 @@ class VirtualFileScan:
         manifest = pinned.manifest
         for name, rows in pinned.rows.items():
             masks = to_masks(manifest.present(rows))
-            blocks = self._add(name, pinned.sizes[name], manifest.positions[rows], masks)
+            self._add(
+                name, size := pinned.sizes[name], blocks := _blank(size, manifest.positions[rows], masks)
+            )
             self._tasks += self._readers.read(blocks, Files(fetch=partial(_some_rows, pinned, rows)))
         self._wait()
 
@@ -98,16 +107,12 @@ class VirtualFileScan:
                 formers = self._formers.namesakes(parent, [name.encode() for name in names])
             yield from zip((f"{folder}/{name}" for name in names), formers, strict=True)
 
-    def _add(self, path: str, size: int, positions: Array, masks: Array) -> Blocks:
-        self._block_count += len(positions)
+    def _add(self, path: str, size: int, blocks: Blocks) -> None:
+        self._block_count += len(blocks.rows)
         require_few(blocks=self._block_count)
         folder, name = path.encode().split(b"/")
-        blocks = Blocks.blank(len(positions))
-        rows = blocks.rows
-        rows["size"], rows["position"], rows["skipped"], rows["former"] = size, positions, ~masks, -1
         entry = Entry(2, name, Kind.FILE, stat.S_IRUSR | stat.S_IWUSR, size=size)
         self._folders.setdefault(folder, []).append((entry, blocks))
-        return blocks
 
     def _wait(self) -> None:
         for task in self._tasks:
@@ -118,19 +123,41 @@ def _some_rows(pinned: PinnedFiles, rows: Array, span: slice) -> Array:
     return pinned.read(rows[span])
 
 
-def _blocks_of(extract: Extract) -> tuple[Array, Array]:
-    """The position of each block that is to be read, and a bit for each of its pages that is."""
-    if extract.pages is None:
-        if os.fstat(extract.descriptor).st_blocks * 512 * 2 < extract.size and not extract.start:
-            positions = data_blocks(os.dup(extract.descriptor), extract.size)
-        else:
-            require_few(blocks=(count := -(-extract.size // BLOCK)))
-            positions = np.arange(count)
-        return positions, np.full(len(positions), 0xFFFF, np.uint16)
-    return _masks_of(extract.pages)
+def _blank(sizes: Array | int, positions: Array, masks: Array) -> Blocks:
+    require_few(blocks=len(positions))
+    rows = (blocks := Blocks.blank(len(positions))).rows
+    rows["size"], rows["position"], rows["skipped"], rows["former"] = sizes, positions, ~masks, -1
+    return blocks
 
 
-def _masks_of(pages: Array) -> tuple[Array, Array]:
-    positions, places = np.divmod(pages, BLOCK_PAGES)
-    firsts = np.flatnonzero(np.diff(positions, prepend=-1))
-    return positions[firsts], np.bitwise_or.reduceat(1 << places, firsts).astype(np.uint16)
+def _blocks_of(extracts: list[Extract]) -> tuple[Blocks, Array]:
+    """Those that are to be read, and where each file's begin. All at once, as there may be thousands."""
+    keys, masks = _masks_of([each.pages for each in extracts])
+    whole, count = [], len(keys)
+    for at, each in enumerate(extracts):
+        if each.pages is None:
+            whole.append(_positions_of(each) + at * _FILE_BLOCKS)
+            require_few(blocks=(count := count + len(whole[-1])))
+    places = np.searchsorted(keys, more := np.concatenate([keys[:0], *whole]))
+    keys, masks = np.insert(keys, places, more), np.insert(masks, places, 0xFFFF)
+    sizes = np.array([each.size for each in extracts], np.int64)
+    blocks = _blank(sizes[keys // _FILE_BLOCKS], keys % _FILE_BLOCKS, masks)
+    shared, masks = _masks_of([each.shared for each in extracts])
+    blocks.rows["shared"][np.searchsorted(keys, shared)] = masks
+    return blocks, np.searchsorted(keys, np.arange(len(extracts) + 1) * _FILE_BLOCKS)
+
+
+def _positions_of(extract: Extract) -> Array:
+    if os.fstat(extract.descriptor).st_blocks * 512 * 2 < extract.size and not extract.start:
+        positions = data_blocks(os.dup(extract.descriptor), extract.size)
+        return positions[positions < _FILE_BLOCKS]  # a longer file is refused when its entry is made
+    require_few(blocks=(count := -(-extract.size // BLOCK)))
+    return np.arange(count)
+
+
+def _masks_of(all_pages: list[Array | None]) -> tuple[Array, Array]:
+    """A key for each block, from its file's index and its position, and a bit for each of its pages."""
+    numbered = (its + at * _FILE_BLOCKS * BLOCK_PAGES for at, its in enumerate(all_pages) if its is not None)
+    pages = np.concatenate([np.zeros(0, np.int64), *numbered])
+    firsts = np.flatnonzero(np.diff(keys := pages // BLOCK_PAGES, prepend=-1))
+    return keys[firsts], np.bitwise_or.reduceat(1 << (pages & BLOCK_PAGES - 1), firsts).astype(np.uint16)

@@ -26,6 +26,7 @@ from pathlib import Path
 from tidepool.checkpoint.attributes import SET_ID_BITS, Attributes, Socket
 from tidepool.checkpoint.capture import mappings, native
 from tidepool.checkpoint.capture.blocks import Blocks, Files, Readers
+from tidepool.checkpoint.capture.idle_files import IdleFiles
 from tidepool.checkpoint.capture.imprint import Formers
 from tidepool.checkpoint.capture.mappings import Identity, Mappings
 from tidepool.checkpoint.capture.native import address
@@ -81,8 +82,14 @@ def require_few(entries: int = 0, blocks: int = 0, pages: int = 0) -> None:
 
 
 class Scan:
-    def __init__(self, readers: Readers, formers: Formers | None, mapped: Mappings | None) -> None:
-        self._readers, self._formers, self._mapped = readers, formers, mapped
+    def __init__(
+        self,
+        readers: Readers,
+        formers: Formers | None,
+        mapped: Mappings | None,
+        idle: IdleFiles | None = None,
+    ) -> None:
+        self._readers, self._formers, self._mapped, self._idle = readers, formers, mapped, idle
         self._batches = deque([_Batch(1)])  # the last is still being filled
         self._contents: dict[int, range] = {}  # the numbers of each folder's names, sorted by name
         self._found: dict[int, tuple[bytes, Array]] = {}  # each batch's names and their `native.STATUS`
@@ -267,12 +274,15 @@ class Scan:
             for at in np.flatnonzero((sizes > BLOCK) & (formers < 0)).tolist():
                 formers[at] = self._formers.of_like_size(int(sizes[at]))
 
-        def read(owners: Array, positions: Array, mapping: mappings.Mapping | None = None) -> None:
+        def add(owners: Array, positions: Array) -> Blocks:
             self._parts.append(blocks := Blocks.blank(len(owners)))
             rows = blocks.rows
             rows["folder"], rows["name"], rows["size"] = folders[owners], starts[owners], sizes[owners]
             rows["owner"], rows["position"] = batch.first + owners, positions
             rows["former"] = self._formers.rows(formers[owners], positions) if self._formers else -1
+            return blocks
+
+        def read(blocks: Blocks, mapping: mappings.Mapping | None = None) -> None:
             batch.tasks.extend(self._readers.read(blocks, Files(names, self._force_open, mapping)))
 
         counts = -(-sizes // BLOCK)
@@ -283,12 +293,14 @@ class Scan:
             self._count_up(blocks=int(counts[at]) if positions is None else len(positions))
             positions = np.arange(counts[at]) if positions is None else positions
             mapping = self._mapped.of(_identity(found[at]), size, open_it) if self._mapped else None
-            read(np.full(len(positions), at), positions, mapping)
+            blocks = add(np.full(len(positions), at), positions)
+            if not (self._idle and self._idle.put_off(found[at], blocks, mapping, open_it)):
+                read(blocks, mapping)
             counts[at] = 0
         if total := int(counts.sum()):
             self._count_up(blocks=total)
             owners = np.repeat(np.arange(len(counts)), counts)
-            read(owners, np.arange(total) - (np.cumsum(counts) - counts)[owners])
+            read(add(owners, np.arange(total) - (np.cumsum(counts) - counts)[owners]))
 
     def _force_open(self, folder: int, name: bytes) -> int:
         with self._lock:

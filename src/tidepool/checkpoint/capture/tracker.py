@@ -19,6 +19,7 @@ from tidepool.checkpoint.capture.blocks import Blocks, Readers
 from tidepool.checkpoint.capture.extracts import VirtualFileScan
 from tidepool.checkpoint.capture.head_start import HeadStart
 from tidepool.checkpoint.capture.held import MAX_THREADS, HeldPages, Holding, Limits
+from tidepool.checkpoint.capture.idle_files import IdleFiles, Overtaken
 from tidepool.checkpoint.capture.imprint import Formers, Imprint, KeptParts
 from tidepool.checkpoint.capture.mappings import Mappings
 from tidepool.checkpoint.capture.rot import RotWatch
@@ -49,7 +50,7 @@ UNLIMITED = Limits()
 _GROWTH = 2  # of a delta from one capture to the next, as a job's interval lengthens
 _LEAST_OVERFLOW_BYTES = 128 * 2**20  # less than this goes to the page cache at once
 _WORTH_A_HEAD_START = 1 / 3  # of its pages were still right at the safe point
-_CAPTURES_WITHOUT = 8  # after one that was not
+_CAPTURES_WITHOUT = 8  # after one that was not, or a capture that was `Overtaken`
 _DRAFT_BASES = 2  # the latest checkpoints that a delta can be made from, besides the saved one
 
 
@@ -88,7 +89,7 @@ class Tracker:
         self.watch = spill.Watch()  # over the tables of `latest`
         self.outlook = outlook.Outlook(self.held)
         self.head_start: HeadStart | None = None
-        self.head_starts_barred = 0
+        self.head_starts_barred = self.putting_off_barred = 0
         self._preparing, self._is_due = threading.Lock(), False
 
     def adopt(
@@ -252,9 +253,13 @@ class Capture(ExitStack):
             self._readers = Readers(
                 tracker.held, tracker.key, formers, hold, parts, limits.spares_pause, self._early, dirty
             )
+            self._idle = IdleFiles(self._readers, tracker.rot)
+            self.callback(self._idle.close)
             self.callback(self._readers.stop)
             self.callback(tracker.mappings.turn)
-            self._scan = Scan(self._readers, latest.formers if latest else None, tracker.mappings)
+            tracker.putting_off_barred -= 1
+            idle = self._idle if tracker.putting_off_barred < 0 else None
+            self._scan = Scan(self._readers, latest.formers if latest else None, tracker.mappings, idle)
             self._virtual_files = VirtualFileScan(self._readers, latest.formers if latest else None)
             self._scan.run(tracker.directory)
 
@@ -280,11 +285,16 @@ class Capture(ExitStack):
             self._virtual_files.run_over_copy(pinned)
 
     def seal(self, epoch: int, number: int, extra: bytes = b"") -> tuple[SealedCapture, Sealed]:
-        """After the pause. The root covers `extra`. Raises `TooLarge`, or `BadCopy` if the disk failed it."""
+        """After the pause. The root covers `extra`. Raises `TooLarge`, `NoCopy` or `BadCopy`."""
         tracker = self._tracker
         with self._step():
             if len(extra) > MAX_EXTRA_BYTES:
                 raise TooLarge(f"A checkpoint's extra may have at most {MAX_EXTRA_BYTES:,} bytes.")
+            try:
+                self._idle.read()
+            except Overtaken:
+                tracker.putting_off_barred = _CAPTURES_WITHOUT
+                raise
             stamps, owners = self._scan.stamps()
             blocks = self.in_order(entries := NewEntries())
             staged = int(np.count_nonzero(blocks.slots[blocks.rows["changed"] != 0]))

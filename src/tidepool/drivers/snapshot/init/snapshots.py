@@ -25,7 +25,7 @@ _SET_PIPE_SIZE, _GET_PIPE_SIZE = 1031, 1032
 
 
 def _prime_locks(job: Job) -> None:
-    """A first read of this waits 20 ms or more for the kernel's other CPUs, and one soon after it does not."""
+    """A first read of this waits 20 ms or more for the other CPUs, and one soon after it does not."""
     with suppress(OSError), open("/proc/locks", "rb", buffering=0) as locks:
         locks.read(1)
 

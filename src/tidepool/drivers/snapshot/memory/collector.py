@@ -19,6 +19,15 @@ from tidepool import linux, process_tree
 from tidepool.checkpoint.capture.held import MAX_THREADS
 from tidepool.checkpoint.disk.pages import write_all
 from tidepool.checkpoint.tables.arrays import PAGE, Array, equal_runs, in_parallel, np
+from tidepool.checkpoint.tables.spans import (
+    Spans,
+    in_order,
+    meet,
+    no_spans,
+    pages_of,
+    size_of,
+    union,
+)
 from tidepool.checkpoint.virtual_files import Extract, Pieces
 from tidepool.drivers.interface import Declined
 from tidepool.drivers.snapshot.identity.layout import CODE, CODE_SIZE, LOW_CODE
@@ -28,14 +37,7 @@ from tidepool.drivers.snapshot.memory.index import (
     HUGE_PAGES,
     MOST_FAMILIES,
     WINDOW_PAGES,
-    Spans,
     file_name,
-    in_order,
-    no_spans,
-    overlap,
-    pages_of,
-    size_of,
-    union,
 )
 from tidepool.drivers.snapshot.memory.residence import Space
 from tidepool.drivers.snapshot.memory.sharing import LEAST_PAGES, Share, find_shares
@@ -161,7 +163,7 @@ class Collector(Server):
             bases[name], places = np.zeros(len(space.mappings), np.int64), no_spans()
             if size_of(shared := found[name][1]) >= LEAST_PAGES:
                 is_heritable = space.flags & Flag.HERITABLE != 0
-                is_odd = is_heritable & (space.flags & Flag.PLAIN == 0) & overlap(space.mappings, shared)
+                is_odd = is_heritable & (space.flags & Flag.PLAIN == 0) & meet(space.mappings, shared)
                 for at in np.flatnonzero(is_odd).tolist():
                     family = families.setdefault(self._sources[name][at].tobytes(), len(families) + 1)
                     bases[name][at] = min(family, MOST_FAMILIES) * FAMILY_PAGES
@@ -179,11 +181,11 @@ class Collector(Server):
     ) -> None:
         """`bases` has the first place of each mapping's family."""
         mappings, places = space.mappings, space.mappings + bases[:, None]
-        has_content, inheriting = overlap(mappings, sole) | overlap(mappings, shared), no_spans()
+        has_content, inheriting = meet(mappings, sole) | meet(mappings, shared), no_spans()
         is_of_file = space.flags & Flag.OF_FILE != 0
         over_files = in_order([each[is_of_file[_within(mappings, each)]] for each in (sole, shared)])
         if share.borrowed or len(share.lent):
-            is_inheriting = overlap(places, union([share.lent, *share.borrowed.values()]))
+            is_inheriting = meet(places, union([share.lent, *share.borrowed.values()]))
             inheriting, has_content = np.sort(places[is_inheriting], axis=0), has_content | is_inheriting
         if len(elsewhere := share.elsewhere()):
             shared = union([shared], union([elsewhere % FAMILY_PAGES]))

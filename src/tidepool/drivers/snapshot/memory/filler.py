@@ -8,10 +8,10 @@ from functools import cached_property, partial
 from pathlib import Path
 
 from tidepool.checkpoint.tables.arrays import PAGE, Array, equal_runs, np
-from tidepool.checkpoint.tables.spans import Spans, overlaps
+from tidepool.checkpoint.tables.spans import Spans, overlaps, union
 from tidepool.checkpoint.virtual_files import VirtualFiles, malformed
 from tidepool.drivers.snapshot.memory import index
-from tidepool.drivers.snapshot.memory.index import FAMILY_PAGES, WINDOW_PAGES, decode, file_name, union
+from tidepool.drivers.snapshot.memory.index import FAMILY_PAGES, WINDOW_PAGES, decode, file_name
 from tidepool.drivers.snapshot.memory.inheritance import Change, Inheritance
 from tidepool.drivers.snapshot.memory.peer import Peer
 from tidepool.drivers.snapshot.memory.wire import MAPPING, STEP, Kind, Request, Server, Step

@@ -2,12 +2,11 @@
 
 from __future__ import annotations
 
-from collections.abc import Iterable
 from typing import Annotated, TypeAlias
 
 from msgspec import Meta, Struct
 
-from tidepool.checkpoint.tables.arrays import PAGE, Array, np
+from tidepool.checkpoint.tables.arrays import PAGE, np
 from tidepool.checkpoint.tables.entries import MAX_FILE_BYTES
 from tidepool.checkpoint.tables.spans import Spans as Spans
 from tidepool.checkpoint.tables.spans import pages_of as pages_of
@@ -69,57 +68,3 @@ def decode(runs: Runs) -> Spans:
     if len(runs) % 16 or (edges[1:] < edges[:-1]).any() or (spans[:, 0] == spans[:, 1]).any():
         raise malformed("a list of pages is out of order")
     return spans
-
-
-def union(all_spans: Iterable[Spans], without: Spans | None = None) -> Spans:
-    """Sorts once, since a process whose pages are scattered has millions of spans."""
-    spans = np.concatenate([no_spans(), *all_spans])
-    is_any = spans[:, 0] < spans[:, 1]
-    starts, stops = (np.sort(column[is_any], kind="stable") for column in spans.T)
-    is_edge = np.ones(len(starts) + 1, bool)
-    is_edge[1:-1] = starts[1:] > stops[:-1]
-    total = np.stack([starts[is_edge[:-1]], stops[is_edge[1:]]], axis=1)
-    return total if without is None or not len(without) else _where(total, without, False)
-
-
-def in_order(all_spans: list[Spans]) -> Spans:
-    """Of spans that have no page in common. Neighbours stay apart."""
-    return np.sort(np.concatenate(all_spans).reshape(-1), kind="stable").reshape(-1, 2)
-
-
-def no_spans() -> Spans:
-    return np.zeros((0, 2), np.int64)
-
-
-def common(these: Spans, those: Spans) -> Spans:
-    """Both must be in order."""
-    return _where(these, those, True) if len(these) and len(those) else no_spans()
-
-
-def overlap(these: Spans, those: Spans) -> Array:
-    """For each of these, whether it has a page of those, which must be in order."""
-    ended = np.searchsorted(those[:, 1], these[:, 0], side="right")
-    has_any: Array = np.searchsorted(those[:, 0], these[:, 1]) > ended
-    return has_any
-
-
-def size_of(spans: Spans) -> int:
-    return int((spans[:, 1] - spans[:, 0]).sum())
-
-
-def flagged(flags: Array) -> Spans:
-    """The runs of indices at which they are true."""
-    padded = np.zeros(len(flags) + 2, bool)
-    padded[1:-1] = flags
-    return np.flatnonzero(padded[1:] != padded[:-1]).reshape(-1, 2)
-
-
-def _where(spans: Spans, others: Spans, is_in_others: bool) -> Spans:
-    edges = np.sort(np.concatenate([spans.reshape(-1), others.reshape(-1)]), kind="stable")
-    found: Spans = edges[flagged(_covers(spans, edges) & (_covers(others, edges) == is_in_others))]
-    return found
-
-
-def _covers(spans: Spans, pages: Array) -> Array:
-    covered: Array = np.searchsorted(spans.reshape(-1), pages, side="right") & 1 == 1
-    return covered

@@ -16,17 +16,17 @@ from math import inf
 from tidepool.checkpoint.capture.native import address
 from tidepool.checkpoint.tables.arrays import PAGE, Array, np
 from tidepool.checkpoint.tables.entries import MAX_PAGES
-from tidepool.drivers.interface import Declined
-from tidepool.drivers.snapshot.memory.index import (
-    HUGE_PAGES,
+from tidepool.checkpoint.tables.spans import (
     Spans,
     flagged,
     in_order,
     no_spans,
-    overlap,
+    outside,
     size_of,
     union,
 )
+from tidepool.drivers.interface import Declined
+from tidepool.drivers.snapshot.memory.index import HUGE_PAGES
 from tidepool.drivers.snapshot.memory.wire import Flag
 
 # The top byte of an entry of /proc/PID/pagemap:
@@ -61,14 +61,14 @@ class Space:
         Asking that takes 20 ms a GB, so it is not asked about the long mappings of one that `is_alone`.
         """
         is_whole = self.flags & Flag.WHOLE != 0
-        sole, shared, is_left = [_cut(self.mappings[is_whole], known)], [no_spans()], ~is_whole
+        sole, shared, is_left = [outside(self.mappings[is_whole], known)], [no_spans()], ~is_whole
         is_long = self.mappings[:, 1] - self.mappings[:, 0] > _LONG_PAGES
         for at in np.flatnonzero(is_left & is_long & (self.flags & Flag.PLAIN != 0)) if is_alone else ():
             if (spans := self._scanned(*self.mappings[at].tolist())) is not None:
                 sole.append(spans)
                 is_left[at] = False
         _require_few(count := sum(map(size_of, sole)))
-        for pieces in self._batches(_cut(self.mappings[is_left], known)):
+        for pieces in self._batches(outside(self.mappings[is_left], known)):
             self._require_time()
             # An empty entry ends each piece, so that no run reaches into the next.
             entries = bytes(8).join(
@@ -162,18 +162,6 @@ class Space:
             count = fcntl.ioctl(self.pagemap, _PAGEMAP_SCAN, bytearray(question))
             yield regions[:count, :2] // PAGE
             start = int(regions[count - 1, 1])  # the kernel's own word for that can be too low
-
-
-def _cut(mappings: Spans, unwanted: Spans) -> Spans:
-    """What is left of each. Unlike `union`, it keeps neighbours apart."""
-    if not len(unwanted):
-        return mappings
-    left = union([mappings], unwanted)
-    seams = mappings[1:, 0][mappings[1:, 0] == mappings[:-1, 1]]
-    seams = seams[
-        overlap(np.stack([seams - 1, seams], 1), left) & overlap(np.stack([seams, seams + 1], 1), left)
-    ]
-    return np.sort(np.concatenate([left.reshape(-1), seams, seams])).reshape(-1, 2)
 
 
 def _is_swap_in_use() -> bool:

@@ -14,8 +14,7 @@ from tidepool.checkpoint.capture import native
 from tidepool.checkpoint.capture.held import MAX_THREADS
 from tidepool.checkpoint.capture.native import address
 from tidepool.checkpoint.tables.arrays import Array, in_parallel, np
-from tidepool.drivers.snapshot.memory.index import (
-    FAMILY_PAGES,
+from tidepool.checkpoint.tables.spans import (
     Spans,
     common,
     no_spans,
@@ -23,6 +22,7 @@ from tidepool.drivers.snapshot.memory.index import (
     size_of,
     union,
 )
+from tidepool.drivers.snapshot.memory.index import FAMILY_PAGES
 
 LEAST_PAGES = 256  # of a process, to be worth comparing
 _CELL, _NOBODY, _VERSION_BYTES = 32, -1, 24  # as in native.c

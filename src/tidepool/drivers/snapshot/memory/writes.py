@@ -1,6 +1,6 @@
 """Remembers what forked processes share, so that a snapshot compares only what has been written since.
 
-From Linux 6.7 a userfaultfd can mark pages, and the kernel itself takes the mark off at any write. Only shared
+From Linux 6.7 a userfaultfd can mark pages, and the kernel takes the mark off at any write. Only shared
 pages are marked, whose first write is a fault anyway. See journal/pause-by-shape.md.
 """
 
@@ -13,7 +13,13 @@ from contextlib import suppress
 
 from tidepool.checkpoint.capture.held import MAX_THREADS
 from tidepool.checkpoint.tables.arrays import PAGE, in_parallel, np
-from tidepool.drivers.snapshot.memory.index import Spans, common, no_spans, overlap, union
+from tidepool.checkpoint.tables.spans import (
+    Spans,
+    common,
+    meet,
+    no_spans,
+    union,
+)
 from tidepool.drivers.snapshot.memory.residence import Space
 from tidepool.drivers.snapshot.memory.sharing import Share, still_true
 from tidepool.drivers.snapshot.memory.wire import Flag
@@ -75,7 +81,7 @@ def _pages(share: Share) -> Spans:
 
 def _watchable(space: Space, pages: Spans) -> Spans:
     """The mappings that have any of those."""
-    found: Spans = space.mappings[(space.flags & _WATCHABLE == _WATCHABLE) & overlap(space.mappings, pages)]
+    found: Spans = space.mappings[(space.flags & _WATCHABLE == _WATCHABLE) & meet(space.mappings, pages)]
     return found
 
 
