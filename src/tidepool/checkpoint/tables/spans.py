@@ -76,7 +76,8 @@ def flagged(flags: Array) -> Spans:
     """The runs of indices at which they are true."""
     padded = np.zeros(len(flags) + 2, bool)
     padded[1:-1] = flags
-    return (padded[1:] != padded[:-1]).nonzero()[0].reshape(-1, 2)
+    runs: Spans = (padded[1:] != padded[:-1]).nonzero()[0].reshape(-1, 2)
+    return runs
 
 
 def no_spans() -> Spans:
