@@ -214,7 +214,7 @@ class Worker:
         if not program.starts or agent.machine.trouble is Cause.CANNOT_START:
             run.met_a_broken_host = program.starts
             return self._exit(Outcome(Cause.CANNOT_START))
-        self._is_up = True
+        self._is_up, size = True, run.program.size
         self._answer_soon()
         while len(run.lines) < program.steps or (program.lingers and self._world.jobs_linger):
             self._use_memory(program.uses[2 * len(run.lines) > program.steps])
@@ -228,6 +228,8 @@ class Worker:
                 return self._exit(Outcome(Cause.MEMORY_LIMIT))
             if 2 * len(run.lines) > program.steps and program.grows_to:
                 run.program = replace(program, size=program.grows_to)
+            if size != (size := run.program.size):
+                agent.process.run(agent.tell, events.Measured(*self._names, size))
             if program.safe_every and len(run.lines) % program.safe_every == 0 and not self._answers_at_once:
                 self._may_go_on = Reply()
                 agent.process.run(agent.tell, events.SafePoint(*self._names))

@@ -1,6 +1,6 @@
 # 8301: a job that has just grown misses its last save before a closing
 
-State: partly fixed.
+State: fixed.
 
 **Found by** tracing one failure of a script of [4406](4406-planned-stops-lose-work.md) on a busy machine. No log of that run was at hand, so this is its likely cause only.
 
@@ -34,5 +34,7 @@ Simulated on `small-target`, with no churn and the power cut on time. Cells are 
 
 The third row was dropped, because a lone job with a save of 40 s then missed its closing behind its own draft.
 
-**What is left.** A job that grows from 20 s of its link to 120 still misses. That is the expected failure in `tests/site/test_site_open_bugs.py`.
-And a crowd loses much in any of these ways: the worst 5% of its jobs had over 85 minutes unsaved in most runs.
+A job that grew from 20 s of its link to 120 still missed. So hosts now report what a job has gained since its latest capture, and the last save is timed by that too. It counts as if it did not pack.
+That did not make the expected failure pass: its draft had shown the new size, but took so long to arrive that the next capture was too late. So a job that is late first saves a draft that a holder has.
+
+**If the power is cut,** a crowd loses much in any of these ways, where an orderly shutdown now [waits for it](../reboots.md): the worst 5% of its jobs had over 85 minutes unsaved in most runs.

@@ -7,7 +7,6 @@ from drills.chaos.layout import MIB, PLATFORM, Desktop, grid
 from drills.chaos.program import Program
 from tests.chaos.scripted import LONG, Pool
 from tests.site.test_site_health import endings as endings
-from tests.site.test_site_planned_stops import saved_at_a_closing
 from tests.site.test_site_platforms import OTHER, labs, saved_in
 from tidepool.model.fleet import CampusPlan
 from tidepool.model.job import Cause, Outcome
@@ -107,8 +106,3 @@ def test_jobs_of_eight_cores_have_their_share_once_all_that_ran_before_them_have
     pool.until(lambda: not any(pool.oracle.records[job].runner for job in earlier))
     pool.run(5)
     assert sum(each.user == "bob" for each in pool.oracle.records.values() if each.runner) >= 7
-
-
-@open_bug("bug 8301: last saves are timed by the size of the one before")
-def test_a_job_that_has_grown_by_minutes_of_its_link_is_saved_before_its_lab_closes():
-    assert saved_at_a_closing(20, 120, 300, 600) == 120

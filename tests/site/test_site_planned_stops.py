@@ -304,11 +304,11 @@ def test_a_new_controller_waits_as_long_for_a_paused_runner(pool):
     assert len(pool.starts(job)) == 2 and pool.status(job).epoch == 1
 
 
-def saved_at_a_closing(before, after, grows_at, closes_at):
+def saved_at_a_closing(before, after, grows_at, closes_at, **runner):
     """Sizes are in MiB, of which its uplink carries one a second."""
     stores = [Desktop(f"store{n}", "south", f"south-{n}", architecture="none") for n in range(2)]
     north, south = CampusPlan("north", uplink=2 * MIB, daily_writes=10 * MIB), CampusPlan("south")
-    pool = Pool((*grid("north", 1, 1), *stores), (north, south))
+    pool = Pool((Desktop("north-a1", "north", "north-a", **runner), *stores), (north, south))
     program = replace(LONG, size=before * MIB, delta_size=before * MIB)
     job = pool.saved_job(program, grows_at, checkpoint_every=None)
     pool.run(grows_at - pool.clock.now)
@@ -321,6 +321,11 @@ def saved_at_a_closing(before, after, grows_at, closes_at):
 
 def test_a_job_that_has_just_grown_is_saved_before_its_lab_closes():
     assert saved_at_a_closing(1, 48, 90, 170) == 48
+
+
+@pytest.mark.parametrize("runner", [{}, {"network_rate": 100 * MIB}], ids=["with drafts", "without"])
+def test_a_job_that_has_grown_by_minutes_of_its_link_is_saved_before_its_lab_closes(runner):
+    assert saved_at_a_closing(20, 120, 300, 600, **runner) == 120
 
 
 def test_a_job_whose_saves_are_slow_is_saved_before_its_lab_closes():

@@ -81,6 +81,7 @@ class InstanceReport(Struct, frozen=True):
     is_declined: bool = False  # `trouble` names something that the job holds, and a snapshot cannot
     is_restoring: bool = False  # its processes are still being made from a snapshot
     stopped_seconds: float = 0.0  # since `ran_seconds` came to a stand
+    growth: int = 0  # bytes that its state has gained since its latest capture
     cramped_captures: int = 0  # snapshots that found no room
     shared_seconds: float = 0.0  # see `ResourceUse`
     is_extra: bool = False  # it is one of the latecomers without which its host's jobs would share no cores

@@ -95,6 +95,12 @@ class DiskUsed(InstanceEvent, frozen=True):
     size: int
 
 
+class Measured(InstanceEvent, frozen=True):
+    """A capture would now hold about so much. This is told when it has changed by a quarter."""
+
+    size: int
+
+
 class Restoring(InstanceEvent, frozen=True):
     """Whether its snapshot's processes are still being made. A quick restore is not told of."""
 
@@ -284,6 +290,7 @@ Progress: TypeAlias = (
     | PassedLimit
     | MemoryUnused
     | DiskUsed
+    | Measured
     | Restoring
     | Uploading
     | Captured

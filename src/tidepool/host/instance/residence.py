@@ -16,6 +16,7 @@ LEAST_REWRITE_RATE = 1e6
 LOOK_SECONDS = (1.0, 60.0)  # least and most
 LOOK_SHARE_OF_AGE = 1 / 8
 DISK_LOOK_SECONDS, DISK_STEPS = 10.0, 32
+LEAST_GROWTH_BYTES = 8 << 20
 OUTGROWN = "its files outgrew the memory that its host had for them"
 
 
@@ -42,6 +43,16 @@ async def watch_disk(place: Workplace, launch: Launch) -> None:
         in_memory = launch.use.directory if place.memory_room else 0
         if (used := max(launch.disk_used.bytes - in_memory, 0) // step * step) != told:
             place.services.tell(events.DiskUsed(place.job, place.ticket, told := used))
+
+
+async def watch_size(place: Workplace) -> None:
+    """A last save before a closing is timed by this."""
+    told = 0
+    while True:
+        await asyncio.sleep(DISK_LOOK_SECONDS)
+        size = place.use.directory + place.use.memory * place.traits.captures_processes
+        if abs(size - told) > max(told // 4, LEAST_GROWTH_BYTES):
+            place.services.tell(events.Measured(place.job, place.ticket, told := size))
 
 
 def unless_outgrown(place: Workplace, outcome: Outcome) -> Outcome:

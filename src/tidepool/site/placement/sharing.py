@@ -18,6 +18,7 @@ from tidepool.site.placement.scoring import fetch_seconds, is_closing, labs_for,
 from tidepool.site.state import CampusState
 
 MOST_LOOKS = 48  # at one lab's hosts, since a job that finds none soon looks again
+REBOOT_SECONDS = 300.0
 SLACK_SHARE = 32  # of a host's memory, by which its jobs may grow before one has to leave
 
 
@@ -30,7 +31,7 @@ class SharedPlacement:
     ) -> Host | None:
         """`slot` is the best host that has one for it."""
         state, tuning = self._state, self._state.tuning
-        if not state.fleet.can_share:
+        if not state.fleet.can_share or self._will_have_slot(job):
             return None
         least = min(self._wait_for(slot, job, holders) if slot else inf, tuning.longest_sharing_loss_seconds)
         if least <= tuning.shared_memory_loss_seconds:
@@ -50,6 +51,13 @@ class SharedPlacement:
                 start = state.random.randrange(len(lab.hosts))
                 consider(islice(chain(lab.hosts[start:], lab.hosts[:start]), MOST_LOOKS))
         return best
+
+    def _will_have_slot(self, job: Job) -> bool:
+        """Its host is only rebooting. After a reboot of all, links are too busy for it to move back soon."""
+        lost = self._state.runner_of(job)
+        if lost is None or not lost.is_erased_now:
+            return False
+        return lost.in_touch or not self._state.clock.reached(lost.since + REBOOT_SECONDS)
 
     def _fits(self, job: Job, host: Host, own: int) -> bool:
         if not (host.takes_more and host.offer):

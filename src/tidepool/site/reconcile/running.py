@@ -19,6 +19,7 @@ from tidepool.site.reconcile.candidates import Candidates
 from tidepool.site.reconcile.moves import (
     Move,
     give_up_at,
+    is_late_for_last_save,
     last_save_due,
     most_output,
     move_from_cut_off,
@@ -202,6 +203,9 @@ class Running:
             move = move._replace(saved_after=state.clock.now)
             state.mark(job)
         run.move_after = move.saved_after if move else last_save_due(job, runner, state)
+        if not move and is_late_for_last_save(job, runner, state) and self._saving.save_draft(job, runner):
+            state.mark(job)
+            return
         if move and saved and job.save.safe_at >= move.saved_after:
             if state.clock.reached(give_up_at(job, runner, move, state)):
                 run.late_moves += 1
