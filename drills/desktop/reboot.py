@@ -21,7 +21,7 @@ signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
 output.touch()
 signal.sigwait([signal.SIGTERM])
 going = why_stopping(Path("{HOST}"))
-for _ in range(15):
+for _ in range(20):
     ask_systemd_for_time(10)
     time.sleep(1)
 output.unlink()
@@ -31,7 +31,7 @@ with open("{STOPS}", "a") as file:
 
 
 def reboot() -> None:
-    """The agent learns why it is stopped, and is given three times its unit's own limit."""
+    """The agent learns why it is stopped, and is given twice its unit's own limit."""
     if STOPS.exists():
         say(f"It was stopped for: {STOPS.read_text().split()}")
         assert STOPS.read_text().split() == ["restart", "stop", "reboot"]
@@ -39,7 +39,7 @@ def reboot() -> None:
     sh(f"useradd --system --user-group tidepool; cp /opt/src/tidepool/node/units/tidepool-[hs][ol]* {UNITS}")
     write("/srv/stand_in.py", STAND_IN)
     for unit, settings in {
-        "tidepool-host": "ExecStart=\nExecStart=/opt/venv/bin/python /srv/stand_in.py\nTimeoutStopSec=5",
+        "tidepool-host": "ExecStart=\nExecStart=/opt/venv/bin/python /srv/stand_in.py\nTimeoutStopSec=10",
         "systemd-suspend": f"ExecStart=\nExecStart=cp {STOPS} /srv/before_sleep",
         "drill": "ExecStopPost=",
     }.items():

@@ -103,8 +103,6 @@ def test_any_other_waits_for_a_save_if_a_controller_hears_it():
     ],
 )
 def test_systemds_queue_says_why_the_agent_stops(tmp_path, monkeypatch, queued, why):
-    (tmp_path / "systemctl").write_text(f"#!/bin/sh\necho '{queued}'\n")
-    (tmp_path / "systemctl").chmod(0o755)
-    monkeypatch.setattr(going, "SYSTEMD", tmp_path)
-    monkeypatch.setenv("PATH", str(tmp_path), prepend=":")
+    (tmp_path / "jobs").write_text(queued)
+    monkeypatch.setattr(going, "SYSTEMDS_JOBS", tmp_path / "jobs")
     assert going.why_stopping(tmp_path) is why
