@@ -1,1 +1,74 @@
-# Reboots
+# A reboot costs only its length
+
+**In the teaching week's twin, the undeclared reboot of every host cost 7 to 8 points a day. It now costs about 0.3 with no erased labs, and 0.4 to 0.5 with a third of them erased.** The target is 0.4.
+Figures are simulated unless marked. They are points of a day, from the hours around Monday's reboot, and mostly from one seed, so differences under 0.05 mean little.
+
+## The problem
+
+A reboot took every draft at once, since drafts are in memory. A stopping agent had 20 s to get its jobs to two holders, which were stopping too. So jobs went back to saves that were 100 minutes old, and some lost every copy with the erased labs.
+
+## The design
+
+| Step | Where |
+|---|---|
+| The service tells the agent why it is stopped, and the agent tells its controller when it expects to be back | `host/going.py`, `host/core/departure.py` |
+| Each job outlives the stop by a second, is stopped for good, and is captured whole | `Leaving`, and then a `LastSave` |
+| Its unsent output, a note and then the copy go to the host's disk | `host/parking.py` |
+| The controller waits for the job and keeps its holders, or has the host stay while it saves the job elsewhere | `site/reconcile/returns.py` |
+| The next agent verifies the parked copies, greets, uploads their output, and then verifies its other copies | `host/store_adapter.py` |
+| The capture is named as the job's draft, and resumes there [on trial](trials.md) | |
+
+- **Parking needs no other machine.** A segment's name is a hash of its content, so the host works out the output's heads for itself, seals the capture, and uploads later. What the vault then answers must be those heads.
+- **The copy is written last,** and a note counts only beside a verified copy. A power cut leaves all of it or none.
+- **The capture is named only once its host is back.** Naming it outlives the peer's draft, which is all that is left if the host never returns.
+- **An older checkpoint cannot win by accident.** The first greeting lists the parked capture, even before its output is uploaded. The promise to return is in the directory, for a new controller. If nothing was heard, the replacement is only a trial.
+- **A new kind of record:** a note is of no use after a restore from a backup or a merge, since each closes its epoch. It goes with its copy.
+
+## Each change's gain
+
+| Step, on seed 101 | All jobs | Of that, those in erased labs | With no erased labs |
+|---|--:|--:|--:|
+| Before | 7.8 (seed 102: 7.0) | | |
+| Parking and waiting, with each draft saved before its job resumed | Over 2.1 | 0.82 | |
+| Trials from drafts, and erased hosts' jobs work on while they wait | 0.84 | 0.53 | 0.41 |
+| A job avoids erased labs, at 600 s for each GB that it asks for | 0.70 | 0.35 | |
+| So do copies | 0.64 | 0.32 | |
+| The same at 2,000 s. It is now 1,500. | 0.58 | 0.23 | |
+| The greeting waits only for the parked copies | 0.51 | 0.25 | **0.33** |
+| No sharing of hosts at all, as a bound on the next | 0.43 | 0.16 | |
+
+The rows after the first count all that the jobs lost in the 45 or 60 minutes from the reboot, so about 0.02 is other causes. A job that leaves an erased host now shares no host until that one is back.
+FINAL
+
+## Erased labs
+
+Their hosts' disks are of no use, and everyone who could take their jobs is rebooting too.
+
+| Option | Verdict |
+|---|---|
+| Send what fits in 20 s, and have peers write their drafts to disk | 0.74 for those jobs, against 0.57 for staying ten minutes, both before trials. Many drafts were in the same erased lab. Peers still write such drafts, as a fallback. |
+| **Stay until the others are back, and work on meanwhile** | Kept. The simulator puts the boot off by the whole stay. It holds up a lab machine's reboot, for at most 20 minutes, and systemd allows 30. |
+| **Keep large jobs and copies elsewhere** | Kept. A lab's link must carry its jobs out and back, so their size decides the loss. |
+| Keep those jobs' drafts in labs that last | 0.61 against 0.64, with the same work repeated. Not kept, as it loads links all day. |
+| Keep their saves young | Not run. Drafts are five minutes old already, and the stay loses less than that. |
+| Learn the hour from yesterday, or from systemd's scheduled shutdown | Not built. A declared reboot cost 2.8 points, as all last saves share the links. The stay needs no guess. |
+
+## On real processes
+
+`python -m drills.bench.reboot`, with 40 jobs on one host and every host off for 5 s: none of 12,063 steps was repeated. Each job stood still for 56 to 59 s, on four cores that four other busy processes shared.
+
+`python -m drills.desktop reboot` ran the units under systemd 257 in emulation, with a stand-in for the agent. A whole pool never became ready there in 15 minutes.
+
+## Wrong guesses
+
+- **The agent first asked `systemctl list-jobs` itself.** That answered at a restart, and not in a real reboot, even with the unit ordered after the bus. So every reboot would have passed for a power-off. Root now asks, in `ExecStop`. The stand-in for `systemctl` in the tests could not have shown this.
+- **logind's lock for a suspend gives 5 s,** too little to write gigabytes. A unit before `sleep.target` has no such limit, and reuses the whole stop.
+- **The first wait was keyed on the rescue that it then called off,** so orders went round for ever. The simulator found that, and 130 seeds of the fault simulation had not.
+- **A stopping agent ignored a reclaim,** which mattered once jobs could work on. The fault simulation found that.
+- The check of a job's software and data (6802) could be left until after the boot only if the cache outlasted it, and what was wrong in memory would go unseen. So the shutdown waits for it.
+
+## What is left
+
+- A parked job's pages are packed and unpacked on their way to the store, which is most of the time of a large one.
+- A job that is saved by exits with 85 is parked only if it exits within 20 s. One that a reclaim has already halted is sent, and not parked.
+- The reboot adds about 10 GB to each host's writes, since every job is parked and then saved.
