@@ -1,6 +1,6 @@
 # A reboot costs only its length
 
-**In the teaching week's twin, the undeclared reboot of every host cost 7 to 8 points a day. It now costs about 0.3 with no erased labs, and 0.4 to 0.5 with a third of them erased.** The target is 0.4.
+**In the teaching week's twin, the undeclared reboot of every host cost 7 to 8 points a day. It now costs about 0.3 with no erased labs, and about 0.35 with a third of them erased.** The target is 0.4.
 Figures are simulated unless marked. They are points of a day, from the hours around Monday's reboot, and mostly from one seed, so differences under 0.05 mean little.
 
 ## The problem
@@ -38,7 +38,10 @@ A reboot took every draft at once, since drafts are in memory. A stopping agent 
 | No sharing of hosts at all, as a bound on the next | 0.43 | 0.16 | |
 
 The rows after the first count all that the jobs lost in the 45 or 60 minutes from the reboot, so about 0.02 is other causes. A job that leaves an erased host now shares no host until that one is back.
-FINAL
+
+**As built,** over the three hours from 4:00, jobs lost 0.46 on seed 102 and 0.43 on seed 103, where the same hours without a reboot lost 0.09 before these changes. Standing still and repeated work at the reboot were 0.32 and 0.30 of that.
+Of 424 jobs, 1 and 2 repeated any work, and none started over. In an earlier run of seed 101, one job with nothing saved did, and lost under three minutes.
+Avoiding erased labs cost 0.015 in two hours of classes (0.536 against 0.521), which is within the noise. No whole day was run.
 
 ## Erased labs
 
@@ -56,6 +59,7 @@ Their hosts' disks are of no use, and everyone who could take their jobs is rebo
 ## On real processes
 
 `python -m drills.bench.reboot`, with 40 jobs on one host and every host off for 5 s: none of 12,063 steps was repeated. Each job stood still for 56 to 59 s, on four cores that four other busy processes shared.
+With 30 jobs, and the broker and controller rebooting too, it was none of 6,010 and 43 to 50 s, on cores as busy.
 
 `python -m drills.desktop reboot` ran the units under systemd 257 in emulation, with a stand-in for the agent. A whole pool never became ready there in 15 minutes.
 
@@ -71,4 +75,5 @@ Their hosts' disks are of no use, and everyone who could take their jobs is rebo
 
 - A parked job's pages are packed and unpacked on their way to the store, which is most of the time of a large one.
 - A job that is saved by exits with 85 is parked only if it exits within 20 s. One that a reclaim has already halted is sent, and not parked.
+- A job is not saved while the only hosts with room for its copies are all in erased labs, and its status says that it is at risk.
 - The reboot adds about 10 GB to each host's writes, since every job is parked and then saved.

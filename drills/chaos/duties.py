@@ -164,14 +164,18 @@ class Duties:
         assert record.saved is not None
         keepers = self._keepers(record)
         labs = {each.desktop.lab for each in keepers if not (run and each is run.machine)}
-        if keepers and len(labs) < 2 <= len(
-            labs | self._labs_with_room(record, record.saved.size, run, hosts)
+        if (
+            keepers
+            and len(labs) < 2
+            and self._world.layout.can_keep(
+                labs | self._labs_with_room(record, record.saved.size, run, hosts)
+            )
         ):
             yield f"checkpoint {record.saved.checkpoint.number} of {record.id} could have been repaired"
 
     def _can_save(self, record: JobRecord, run: Run, hosts: list[Machine]) -> bool:
         labs = self._labs_with_room(record, run.program.size, run, hosts)
-        return audit.can_capture(self._world, run) and len(labs) > 1
+        return audit.can_capture(self._world, run) and self._world.layout.can_keep(labs)
 
     def _keepers(self, record: JobRecord) -> list[Machine]:
         key, machines = (record.id, record.checkpoint), self._world.machines.values()
