@@ -9,7 +9,7 @@ import struct
 import time
 from collections.abc import Iterator
 from contextlib import suppress
-from itertools import groupby
+from functools import lru_cache, partial
 from pathlib import Path
 from typing import Any
 
@@ -23,7 +23,8 @@ from drills.history.testimony import Copy, Heads, Survey
 from drills.jobs.standard import HEAD_MARK, STATE
 
 PAGE = 4096
-_NAME, _SLOTS = struct.Struct("<32sH"), struct.Struct("<16I")
+_NAME, _ADDRESSES = struct.Struct("<32sH"), struct.Struct("<16Q")
+_PACK, _PLANES = struct.Struct("<32sIHH"), struct.Struct("<8H")
 
 
 class Damage(Exception):
@@ -61,14 +62,12 @@ def _read_copy(folder: Path, name: str, record: bytes) -> Copy:
     try:
         if blake3(record[32:]).digest() != record[:32]:
             raise Damage("its record fails its checksum")
-        manifest, slots, *homes = msgspec.msgpack.decode(record[32:])
-        if not homes:  # format 2
-            slots = np.frombuffer(zstandard.decompress(slots), "<u4").cumsum(dtype="<u4").tobytes()
+        manifest, addresses = _parts_of(record[32:])
         _, job, epoch, own_number, extra, entries, _, names = msgspec.msgpack.decode(manifest)
         if (job, f"{epoch}-{own_number}-{blake3(manifest).hexdigest()}") != (folder.name, name):
             raise Damage("its manifest is not the one that its name promises")
         first_pages, marked = [], list[bytes]()
-        for block in _verified_blocks(folder / "pages", names, slots):
+        for block in _verified_blocks(folder / "pages", names, addresses):
             first_pages.append(block[:PAGE])
             marked += _marked_heads(block)
     except (Damage, FileNotFoundError) as damage:
@@ -81,25 +80,54 @@ def _read_copy(folder: Path, name: str, record: bytes) -> Copy:
     return Copy(job, number, "", msgspec.convert((stdout, stderr), Heads), chain, epoch)
 
 
-def _verified_blocks(file: Path, names: bytes, slots: bytes) -> Iterator[bytes]:
-    if len(names) // _NAME.size != len(slots) // _SLOTS.size:
+def _parts_of(body: bytes) -> tuple[bytes, bytes]:
+    """The manifest and the addresses."""
+    first, *rest = msgspec.msgpack.decode(body)
+    if first == 3:
+        return rest[0], np.frombuffer(zstandard.decompress(rest[1]), "<u8").cumsum(dtype="<u8").tobytes()
+    if len(rest) == 1:
+        slots = np.frombuffer(zstandard.decompress(rest[0]), "<u4").cumsum(dtype="<u4")
+    else:
+        slots = np.frombuffer(rest[0], "<u4")
+    return first, (slots.astype("<u8") << np.uint64(32)).tobytes()
+
+
+def _verified_blocks(file: Path, names: bytes, addresses: bytes) -> Iterator[bytes]:
+    if len(names) // _NAME.size != len(addresses) // _ADDRESSES.size:
         raise Damage("its table does not fit its manifest")
-    rows = zip(_NAME.iter_unpack(names), _SLOTS.iter_unpack(slots), strict=True)
+    rows = zip(_NAME.iter_unpack(names), _ADDRESSES.iter_unpack(addresses), strict=True)
     with file.open("rb") as pages:
+        opened = lru_cache(256)(partial(_pages_at, pages.fileno()))
         for row, ((digest, mask), places) in enumerate(rows):
-            if mask != sum(1 << page for page, slot in enumerate(places) if slot):
+            if mask != sum(1 << page for page, address in enumerate(places) if address):
                 raise Damage(f"block {row} has other pages than its mask says")
-            content = b"".join(os.pread(pages.fileno(), size, offset) for offset, size in _extents(places))
+            content = b"".join(opened(each >> 7)[each % 128 * PAGE :][:PAGE] for each in places if each)
             if blake3(content).digest() != digest:
                 raise Damage(f"block {row} fails its hash")
             yield content
 
 
-def _extents(places: tuple[int, ...]) -> Iterator[tuple[int, int]]:
-    """Neighbouring slots are read together, or a large copy changes faster than it can be read."""
-    for _, run in groupby(enumerate(filter(None, places)), lambda pair: pair[1] - pair[0]):
-        slots = [slot for _, slot in run]
-        yield slots[0] * PAGE, len(slots) * PAGE
+def _pages_at(file: int, pack: int) -> memoryview:
+    offset, length = (pack >> 19) * 64, (pack >> 7) % 4096 * 64
+    content = os.pread(file, length or PAGE, offset)
+    if not length:
+        return memoryview(content)
+    if len(content) < length or blake3(content[32:]).digest() != content[:32]:
+        raise Damage(f"the pack at {offset} fails its digest")
+    _, size, codec, count = _PACK.unpack_from(content)
+    if count != pack % 128:
+        raise Damage(f"the pack at {offset} has other pages than its address says")
+    body = content[_PACK.size :][:size]
+    if codec < 2:
+        return memoryview(zstandard.decompress(body) if codec else body)
+    planes, at = [], _PLANES.size
+    for size in _PLANES.unpack_from(body):
+        plane, at = body[at : at + size], at + size
+        planes.append(np.frombuffer(plane if size == count * 512 else zstandard.decompress(plane), np.uint8))
+    words = np.stack(planes, axis=1).view("<u8").reshape(-1)
+    if codec == 3:
+        words = (words >> np.uint64(1) ^ -(words & np.uint64(1))).cumsum().cumsum()
+    return memoryview(words.tobytes())
 
 
 def _marked_heads(block: bytes) -> Iterator[bytes]:

@@ -151,7 +151,7 @@ def test_a_frame_with_any_field_wrong_gives_the_exact_copy_or_none(runner, holde
         if not isinstance(frame, messages.Frame):
             return sent
         field = rng.choice(["rows", "sources", "sent", "reference", "encoding"])
-        value = rng.randrange(4)
+        value = rng.randrange(6)
         if field != "encoding":
             value, at = list(getattr(frame, field)), rng.randrange(len(frame.rows))
             value[at : at + rng.choice([0, 1, 1])] = rng.choice([[], [-1], [0], [1], [19], [20], [0xFFFF]])
@@ -169,7 +169,11 @@ def test_a_frame_with_any_field_wrong_gives_the_exact_copy_or_none(runner, holde
 
 def test_a_sender_survives_whatever_the_receiver_says(runner, delta):
     base, checkpoint = delta
-    script = [messages.Have(1, (base,)), messages.Want(codec.compress(b"\xff" * 3)), messages.Done()]
+    script = [
+        messages.Have(1, (base,), takes_packs=True),
+        messages.Want(codec.compress(b"\xff" * 3)),
+        messages.Done(),
+    ]
     rng, faults = random.Random(0), set()
 
     async def talk():

@@ -4,10 +4,12 @@ import fcntl
 import os
 import random
 from functools import partial
+from pathlib import Path
 
 import msgspec
 import numpy as np
 import pytest
+import zstandard
 from blake3 import blake3
 
 from tests.checkpoint.copy_helpers import (
@@ -24,6 +26,7 @@ from tests.checkpoint.copy_helpers import (
     save,
     write_at,
 )
+from tidepool.checkpoint import packs
 from tidepool.checkpoint.disk import compaction, heap
 from tidepool.checkpoint.disk.pages import IN_MEMORY
 from tidepool.checkpoint.disk.record import read_record
@@ -47,13 +50,14 @@ def saves(runner, holder, work):
         push(runner, holder, names[-1], in_memory)
         return names[-1]
 
-    holder.set_memory_limit(SIZE)
+    holder.set_memory_limit(SIZE + 16 * PAGE)
     return next_save
 
 
 @pytest.fixture
 def small_zones(monkeypatch):
     monkeypatch.setattr(heap, "ZONE_GROUPS", 2)
+    monkeypatch.setattr(packs, "MOST_PAGES", 4)  # an eighth of a zone, as it really is
     monkeypatch.setattr(compaction, "SLACK_BYTES", 0)
 
 
@@ -87,33 +91,43 @@ def test_changes_that_fall_anywhere_are_written_little_more_than_once_in_bounded
 def test_compaction_gives_rot_no_clean_sum(small_zones, saves, holder, tmp_path, monkeypatch):
     first, second = saves(0), saves(1000)
     (record,) = (tmp_path / "holder").glob("jobs/*/1-2-*")
-    flip(record.with_name("pages"), int(read_record(record)[1].slots.min()) * PAGE)
+    first_live = int(read_record(record)[1].addresses.min())
+    flip(record.with_name("pages"), (first_live >> 26) * packs.UNIT + first_live % 128 * PAGE + 100)
     monkeypatch.setattr(compaction, "START_AT", 1)
     monkeypatch.setattr(compaction, "STOP_AT", 1)
     holder.drop(JOB, first)
     assert second not in holder.versions(JOB)
 
 
-def test_rot_in_a_dead_page_withdraws_nothing(saves, holder, work, tmp_path):
+def test_rot_in_a_dead_pack_withdraws_nothing(saves, holder, work, tmp_path):
     first, old = saves(0), (work / "state").read_bytes()[:PAGE]
-    second, pages = saves(1, among=1), tmp_path / "holder/jobs" / JOB / "pages"
+    second, pages = saves(32, among=32), tmp_path / "holder/jobs" / JOB / "pages"
     holder.drop(JOB, first)
     flip(pages, pages.read_bytes().index(old))
     assert holder.verify(JOB, second)
 
 
 def test_dead_space_makes_way_for_a_copy_and_for_a_lower_limit(saves, holder):
-    first, second = saves(0), saves(512)
+    first, second = saves(0), saves(512, among=512)
     holder.drop(JOB, first)
     assert holder.used() > 1.45 * SIZE > 1.05 * SIZE > holder.sizes(JOB, second)[0]
     holder.set_limit(int(1.6 * SIZE))
-    third = saves(512)
+    third = saves(512, among=512)
     holder.drop(JOB, second)
     holder.set_limit(SIZE)
     assert holder.needs_trim()
     holder.trim()
     assert holder.used() < 1.05 * SIZE
     assert holder.verify(JOB, third) and not holder.needs_trim()
+
+
+def test_dead_pages_in_live_packs_never_use_up_the_room_for_a_save(saves, holder, work, tmp_path):
+    base = saves(0)
+    holder.set_limit(int(1.8 * SIZE))
+    for _ in range(40):
+        former, base = base, saves(64)
+        holder.drop(JOB, former)
+    assert describe(restored(holder, base, tmp_path)) == describe(work)
 
 
 def test_drafts_write_nothing_and_saving_the_last_writes_each_page_once(
@@ -124,10 +138,11 @@ def test_drafts_write_nothing_and_saving_the_last_writes_each_page_once(
     for _ in range(12):
         drafts.append(saves(100, in_memory=True, among=200))
         holder.drop(JOB, drafts[-2])
+        assert holder.memory_used() < 4 * 200 * PAGE
     assert (holder.versions(JOB), holder.in_memory(JOB), written) == ((), (drafts[-1],), [])
     holder.persist(JOB, drafts[-1])
     assert (holder.versions(JOB), holder.in_memory(JOB), holder.memory_used()) == ((drafts[-1],), (), 0)
-    assert sum(written) <= 200 * PAGE
+    assert sum(written) <= 1.1 * 200 * PAGE
     assert describe(restored(new_store(tmp_path / "holder"), drafts[-1], tmp_path)) == describe(work)
 
 
@@ -170,7 +185,7 @@ def test_drafts_keep_to_their_memory_and_give_it_back(saves, runner, holder, wor
     (work / "state").write_bytes(noise(SIZE, 1))
     large = save(runner, work, 3, draft)
     assert attempt(runner, holder, large, Bounds(in_memory=True))[1:] == (TransferFault.FULL,) * 2
-    assert holder.memory_used() == SIZE // 2
+    assert holder.memory_used() == pytest.approx(SIZE // 2, rel=0.01)
     holder.set_memory_limit(0)
     holder.trim()
     assert (holder.memory_used(), holder.in_memory(JOB), holder.versions(JOB)) == (0, (), (first,))
@@ -187,19 +202,27 @@ def test_a_broken_save_that_built_on_a_draft_does_not_keep_its_memory(saves, run
     assert holder.memory_used() == 0
 
 
-def test_a_copy_of_format_1_opens_and_is_built_on(saves, runner, work, tmp_path):
-    first = saves(0)
+@pytest.mark.parametrize("version", [1, 2])
+def test_a_copy_of_an_earlier_format_opens_and_is_built_on(saves, runner, work, tmp_path, version):
+    first, before = saves(0), describe(work)
     (record,) = (tmp_path / "holder").glob("jobs/*/*.version")
-    manifest, table = read_record(record)
-    body = msgspec.msgpack.encode([manifest, table.slots.tobytes(), (table.slots[:, 0] // 16).tobytes()])
+    record.with_name("pages").write_bytes(bytes(16 * PAGE) + (work / "state").read_bytes())
+    slots = np.arange(16, 16 + SIZE // PAGE, dtype="<u4")
+    steps = zstandard.compress(np.diff(slots, prepend=np.uint32(0)).tobytes())
+    table = [slots.tobytes(), (slots[::16] // 16).tobytes()] if version == 1 else [steps]
+    body = msgspec.msgpack.encode([read_record(record)[0], *table])
     record.write_bytes(blake3(body).digest() + body)
-    (tmp_path / "holder/format").write_text("1\n")
+    (tmp_path / "holder/format").write_text(f"{version}\n")
     (tmp_path / "holder/format.again").unlink()
     upgraded = new_store(tmp_path / "holder")
+    assert describe(restored(upgraded, first, tmp_path)) == before
     write_at(work / "state", 5, b"later")
-    assert push(runner, upgraded, second := save(runner, work, 2, first)) < 2 * PAGE
+    second = save(runner, work, 2, first)
+    assert push(runner, upgraded, second) < 2 * PAGE
     assert describe(restored(upgraded, second, tmp_path)) == describe(work)
-    assert (tmp_path / "holder/format").read_text() == "2\n"
+    assert (tmp_path / "holder/format").read_text() == "3\n"
+    push(upgraded, third := new_store(tmp_path / "third"), second)
+    assert describe(restored(third, second, tmp_path)) == describe(work)
 
 
 @pytest.mark.parametrize("is_crowded", [False, True])
@@ -233,15 +256,18 @@ def test_a_draft_with_a_wrong_page_is_never_saved_or_restored(saves, runner, hol
     first = saves(0)
     write_at(work / "state", PAGE, content := noise(PAGE, 5))
     draft = save(runner, work, 2, first)
+    wrong = attempt(
+        runner,
+        holder,
+        draft,
+        Bounds(in_memory=True),
+        tamper=lambda sent: sent.replace(content[:64], bytes(64)),
+    )
+    assert wrong[1:] == (TransferFault.BAD_SOURCE,) * 2
     for use in (holder.persist, lambda _, name: restored(holder, name, tmp_path)):
-        wrong = attempt(
-            runner,
-            holder,
-            draft,
-            Bounds(in_memory=True),
-            tamper=lambda sent: sent.replace(content[:64], bytes(64)),
-        )
-        assert wrong[1:] == (None, None)
+        push(runner, holder, draft, in_memory=True)
+        memory = Path(f"/proc/self/fd/{holder.job_store(JOB)._heaps._memory}")
+        flip(memory, memory.read_bytes().rindex(content))
         with pytest.raises((NoCopy, BadCopy)):
             use(JOB, draft)
         assert (holder.versions(JOB), holder.in_memory(JOB)) == ((first,), ())

@@ -1,7 +1,5 @@
 """Only changed pages are hashed, and yet a block's name is the library's BLAKE3 hash of all its pages."""
 
-import errno
-import os
 import random
 from contextlib import closing
 
@@ -24,7 +22,6 @@ from tests.checkpoint.copy_helpers import (
     tracker_of,
 )
 from tidepool.checkpoint.capture import imprint, native, outlook
-from tidepool.checkpoint.disk import parts, version
 from tidepool.checkpoint.errors import BadCopy
 from tidepool.checkpoint.exchange import Bounds, Receiver, Sender
 from tidepool.checkpoint.tables.arrays import BLOCK, to_flags
@@ -38,13 +35,15 @@ def test_every_loop_gives_the_librarys_hash_for_every_count_of_pages(vectors):
     rng = random.Random(vectors)
     masks = [sum(1 << page for page in rng.sample(range(16), count)) for count in list(range(1, 17)) * 3]
     blocks = [rng.randbytes(mask.bit_count() * PAGE) for mask in masks]
-    pages, present = np.frombuffer(b"".join(blocks), np.uint8).reshape(-1, PAGE), to_flags(np.array(masks))
-    first = present & to_flags(np.array([rng.getrandbits(16) for _ in masks]))
-    known = np.zeros((len(masks), 16, 32), np.uint8)
-    native.calls().use_vectors(vectors)
+    pages, present = np.frombuffer(b"".join(blocks), np.uint8).reshape(-1, PAGE), np.array(masks, "<u2")
+    first = present & np.array([rng.getrandbits(16) for _ in masks], "<u2")
+    known, hashes = np.zeros((len(masks), 16, 32), np.uint8), np.zeros((len(masks), 32), np.uint8)
+    (calls := native.calls()).use_vectors(vectors)
     try:
         for given in (first, present & ~first):
-            hashes = parts.hash_pages(pages[given[present]], present, given, known)
+            some = pages[to_flags(given)[to_flags(present)]]
+            calls.hash_pages(*map(native.address, (some, present, given)), len(masks), native.address(known))
+        calls.join_parts(native.address(known), native.address(present), len(masks), native.address(hashes))
     finally:
         native.calls().use_vectors(512)
     assert [each.tobytes() for each in hashes] == [blake3(block).digest() for block in blocks]
@@ -66,47 +65,6 @@ def changes(runner, work, monkeypatch):
     return each()
 
 
-@pytest.fixture
-def hashed(monkeypatch):
-    counts, usual = [], version.hash_pages
-    monkeypatch.setattr(version, "hash_pages", lambda *given: counts.append(len(given[0])) or usual(*given))
-    return counts
-
-
-@pytest.mark.parametrize("is_draft", [False, True])
-def test_a_holder_hashes_only_the_changed_pages(runner, holder, work, tmp_path, changes, hashed, is_draft):
-    holder.set_memory_limit(SIZE)
-    push(runner, holder, next(changes))
-    for _ in range(2):
-        hashed.clear()
-        push(runner, holder, checkpoint := next(changes), is_draft)
-        holder.persist(JOB, checkpoint)
-        assert sum(hashed) == BLOCKS
-    assert describe(restored(holder, checkpoint, tmp_path)) == describe(work)
-
-
-@pytest.mark.parametrize("fate", ["restart", "rot", "full disk"])
-def test_parts_that_are_lost_cost_one_reading(
-    runner, holder, work, tmp_path, changes, hashed, monkeypatch, fate
-):
-    def fail(*_):
-        raise OSError(errno.ENOSPC, "full")
-
-    with monkeypatch.context() as patch:
-        if fate == "full disk":
-            patch.setattr(parts, "write_all", fail)
-        push(runner, holder, next(changes))
-    if fate == "restart":
-        holder = new_store(tmp_path / "holder")
-    if fate == "rot":
-        os.pwrite(holder.job_store(JOB)._heaps.parts._file, noise(MIB), 0)
-    for expected in (16 * BLOCKS, BLOCKS):
-        hashed.clear()
-        push(runner, holder, checkpoint := next(changes))
-        assert sum(hashed) == expected
-    assert describe(restored(holder, checkpoint, tmp_path)) == describe(work)
-
-
 @pytest.mark.parametrize("room", [BLOCKS * 2, 5])
 def test_a_runner_names_blocks_from_the_parts_that_it_has_room_for(
     runner, holder, work, monkeypatch, request, room
@@ -119,8 +77,10 @@ def test_a_runner_names_blocks_from_the_parts_that_it_has_room_for(
     assert np.count_nonzero(kept) == min(room, BLOCKS) and kept.max() <= room
     flip(work / "state", 0)
     tracker.parts._room[:] = 1  # which shows that they are used, and that a wrong one is found
-    with pytest.raises(AssertionError, match="BAD_SOURCE"):
-        push(runner, holder, lend(runner, work, 9, checkpoint).checkpoint)
+    with pytest.raises(BadCopy):
+        lend(runner, work, 9, checkpoint)
+    push(runner, holder, checkpoint := lend(runner, work, 10, checkpoint).checkpoint)
+    assert describe(restored(holder, checkpoint, work.parent)) == describe(work)
 
 
 def exchange(source, target, checkpoint, change_have=lambda have: have, change_frame=lambda frame: frame):

@@ -94,19 +94,19 @@ def test_format_markers_with_any_bit_flipped_are_made_again(runner, work, tmp_pa
             marker.write_bytes((int.from_bytes(content) ^ 1 << bit).to_bytes(len(content)))
         assert CopyStore(tmp_path / "runner", 2**40, named.append).verify(JOB, first)
         assert {marker: marker.read_bytes() for marker in sound} == sound
-    assert len(named) == 16
+    assert len(named) == (14 if names == ["format"] else 16)  # two flips give formats that are upgraded
 
 
 def test_the_same_flip_in_both_lines_of_a_marker_is_no_later_version(runner, tmp_path):
-    (again := tmp_path / "runner/format.again").write_text("6\n6\n")
+    (again := tmp_path / "runner/format.again").write_text("7\n7\n")
     CopyStore(tmp_path / "runner", 2**40, (named := []).append)
-    assert again.read_text() == "2\n2\n" and len(named) == 1
+    assert again.read_text() == "3\n3\n" and len(named) == 1
 
 
 def test_a_later_version_is_not_taken_for_a_flipped_bit(runner, tmp_path):
-    (tmp_path / "runner/format").write_text("3\n")
-    (tmp_path / "runner/format.again").write_text("3\n3\n")
-    with pytest.raises(TidepoolError, match="version 3"):
+    (tmp_path / "runner/format").write_text("4\n")
+    (tmp_path / "runner/format.again").write_text("4\n4\n")
+    with pytest.raises(TidepoolError, match="version 4"):
         CopyStore(tmp_path / "runner", 2**40)
 
 

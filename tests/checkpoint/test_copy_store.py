@@ -20,7 +20,7 @@ from tests.checkpoint.copy_helpers import (
     save,
     write_at,
 )
-from tidepool.checkpoint.errors import BadCopy, NoRoom
+from tidepool.checkpoint.errors import BadCopy, NoCopy, NoRoom
 from tidepool.model.errors import Code, TidepoolError
 
 
@@ -124,7 +124,10 @@ def test_a_page_that_the_disk_lost_and_the_job_zeroed_is_not_taken_for_unchanged
     push(runner, holder, base)
     write_at(tmp_path / "runner/jobs" / JOB / "pages", 16 * PAGE, bytes(PAGE))
     write_at(work / "state", 0, bytes(PAGE))
-    checkpoint = save(runner, work, 2, base)
+    with pytest.raises(NoCopy):  # the rest of that page's pack is still needed
+        save(runner, work, 2, base)
+    assert runner.versions(JOB) == ()
+    checkpoint = save(runner, work, 3, base)
     push(runner, holder, checkpoint)
     assert describe(restored(holder, checkpoint, tmp_path)) == describe(work)
 

@@ -142,7 +142,7 @@ async def test_short_raw_frames_are_joined_into_one_message(runner, holder, work
 
 async def test_a_source_that_holds_only_a_delta_says_so(runner, holder, second, first):
     class OnlyDelta:
-        manifest = None
+        manifest, packing = None, 1.0
 
         def delta(self, have, most_rows):
             return None

@@ -211,7 +211,7 @@ def test_pages_that_will_not_compress_are_not_stored_twice(runner, holder, work,
         write_at(work / "state", page * PAGE, noise(PAGE, page + 1))
     sealed = lend(runner, work, 2, first)
     assert push(runner, holder, sealed.checkpoint) == pytest.approx(sealed.delta_size, abs=100)
-    assert holder.written() < SIZE + SIZE // 3 + 4 * PAGE
+    assert holder.written() < 1.01 * (SIZE + SIZE // 3)
     assert describe(restored(holder, sealed.checkpoint, tmp_path)) == describe(work)
 
 

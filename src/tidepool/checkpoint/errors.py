@@ -37,7 +37,7 @@ class BadCopy(TidepoolError):
 
     def __init__(self, message: str) -> None:
         super().__init__(Code.INVALID, message)
-        self.slots: list[int] = []  # of the store, among which the fault lies, if that is known
+        self.packs: list[int] = []  # of the store, among which the fault lies, if that is known
 
 
 class Unreadable(BadCopy):

@@ -5,6 +5,7 @@ from __future__ import annotations
 import threading
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
+from itertools import chain
 from math import inf
 from typing import NamedTuple
 
@@ -53,6 +54,7 @@ class Sender:
     _source: Source
     _offer: Offer
     _delta: Iterator[Frame]
+    _takes_packs: bool
 
     def __init__(self, store: CopyStore, job: JobId, checkpoint: Checkpoint) -> None:
         self.stop = threading.Event()  # ends a relay's wait
@@ -70,7 +72,8 @@ class Sender:
         with self._guarding():
             delta = self._source.delta(have.versions, min(have.frame_rows, MAX_FRAME_ROWS))
         self._offer, self._delta = delta or (codec.offer_of(self._source.manifest), iter(()))
-        return self._offer
+        self._takes_packs = have.takes_packs
+        return replace(self._offer, packing=self._source.packing)
 
     def frames(self, want: Want) -> Iterator[Frame]:
         return self._frames(_wanted(want, self._source.manifest), want.backwards)
@@ -83,12 +86,12 @@ class Sender:
 
     def _frames(self, wanted: Array, backwards: bool) -> Iterator[Frame]:
         with self._guarding():
+            frames = _wanted_frames(self._source, self._delta, wanted)
             if backwards and not self._offer.base:
                 rows = np.flatnonzero(wanted)
-                for start in reversed(range(0, len(rows), SHORT_FRAME_ROWS)):
-                    yield from self._source.whole(rows[start : start + SHORT_FRAME_ROWS])
-                return
-            yield from _wanted_frames(self._source, self._delta, wanted)
+                parts = np.split(rows, np.flatnonzero(np.diff(rows // SHORT_FRAME_ROWS)) + 1)
+                frames = chain.from_iterable(map(self._source.whole, reversed(parts)))
+            yield from frames if self._takes_packs else map(codec.without_packs, frames)
 
     @contextmanager
     def _guarding(self) -> Iterator[None]:
@@ -106,8 +109,9 @@ def keep(store: CopyStore, job: JobId, source: Source) -> None:
                 codec.offer_of(source.manifest),
                 iter(()),
             )
-            for frame in _wanted_frames(source, delta, _wanted(receiver.want(offer), source.manifest)):
-                receiver.take(replace(frame, payload=memoryview(bytes(frame.payload))))  # which it may keep
+            want = receiver.want(replace(offer, packing=source.packing))
+            for frame in _wanted_frames(source, delta, _wanted(want, source.manifest)):
+                receiver.take(frame)
             receiver.finish()
 
 
@@ -160,7 +164,9 @@ class Receiver:
         self._alarms = job_store.alarms
         versions = job_store.listed(*GOOD)
         if self._checkpoint not in versions:
-            return Have(Format.MANIFEST.version, versions[-MAX_HAVE:], frame_rows=MAX_FRAME_ROWS)
+            return Have(
+                Format.MANIFEST.version, versions[-MAX_HAVE:], frame_rows=MAX_FRAME_ROWS, takes_packs=True
+            )
         if not self._bounds.in_memory:
             self._store.persist(self._job, self._checkpoint)
         return None
@@ -184,7 +190,7 @@ class Receiver:
         )
         with arrival.lock:
             self._adopt_known_blocks(arrival)
-            size = min(arrival.missing_bytes(), offer.disk_bytes if self._base else inf)
+            size = min(arrival.missing_bytes(), offer.disk_bytes if self._base else inf) * offer.packing
             arrival.writer.reserve(int(size) + (0 if in_memory else record_bytes(manifest)))
             if self._base and self._bounds.is_crowded and manifest.page_bytes > SMALL_COPY_BYTES:
                 arrival.writer.file.write_past_cache()  # a whole copy may be for a restore, which reads it
@@ -228,6 +234,8 @@ class Receiver:
         if arrival := self._arrival:
             arrival.forwards -= self._is_forwards
             self._store.arrivals.leave(arrival, resumable)
+            if not (resumable or arrival.writer.is_listed or self._bounds.in_memory):
+                self._job_store.compact()  # it lacked room, which the next try may then find
 
     def _store_frame(self, frame: Frame, arrival: Arrival) -> None:
         try:

@@ -9,7 +9,7 @@ class Format(Enum):
     LEDGER = ("ledger", 1)  # 2 is taken: it marks one with cold files (broker/ledger/cold.py)
     VAULT = ("vault", 3, 1)
     BUNDLE = ("bundle", 1)
-    COPY_STORE = ("copy store", 2, 1)
+    COPY_STORE = ("copy store", 3, 1)
     MANIFEST = ("checkpoint manifest", 1)
     BACKUP = ("backup", 1)
     WIRE = ("wire", 1)

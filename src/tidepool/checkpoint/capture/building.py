@@ -1,4 +1,4 @@
-"""Compiles native.c. The wheel's build runs this file by itself, so it imports nothing of Tidepool."""
+"""Compiles the C files. The wheel's build runs this file by itself, so it imports nothing of Tidepool."""
 
 import os
 import shlex
@@ -18,6 +18,7 @@ def library(compiler: list[str] | None = None) -> Path:
         with tempfile.TemporaryDirectory(dir=SOURCE.parent) as folder:
             new = Path(folder, built.name)
             command = compiler or shlex.split(os.environ.get("CC", "cc"))
-            subprocess.run([*command, "-O2", "-shared", "-fPIC", "-o", new, SOURCE], check=True)
+            units = sorted(SOURCE.parent.glob("*.c"))
+            subprocess.run([*command, "-O2", "-shared", "-fPIC", "-o", new, *units], check=True)
             new.replace(built)
     return built

@@ -51,6 +51,11 @@ class KeptParts:
         )
         return native.KeptParts(address(self._room), free, address(formers))
 
+    def check(self, latest: Imprint, rows: Array) -> None:
+        """Raises `BadCopy` unless the parts of those rows still give their names. No holder would notice."""
+        rows = rows[latest.parts[rows] != 0]
+        latest.manifest.check_parts(rows, self._room.reshape(_MOST_KEPT + 1, -1)[latest.parts[rows]])
+
 
 class Formers:
     """Guesses which block of the last checkpoint a block descends from. A wrong guess only costs time."""

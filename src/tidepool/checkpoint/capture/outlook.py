@@ -31,7 +31,7 @@ class _Sample(NamedTuple):
 class Outlook:
     def __init__(self, held: HeldPages) -> None:
         self.changed_pages = 0
-        self.packing = 1.0  # the share of the state that compression leaves
+        self.packing = 1.0  # the share of the state that packing leaves
         self.staged_pages: int | None = None  # that the next capture may need, once there have been two
         self._held = held
         self._xor_pays = False
@@ -43,16 +43,15 @@ class Outlook:
         return state_bytes <= SMALL_BYTES or (self._xor_pays and fits)
 
     def learn(self, blocks: Blocks, is_first: bool) -> None:
-        """From a capture whose changed blocks are still held. A first one gets the benefit of the doubt."""
+        """From a capture whose changed blocks are still held."""
         changed = to_flags(blocks.rows["changed"] & blocks.rows["present"])
         state_pages = int(np.count_nonzero(to_flags(blocks.rows["present"])))
         self.changed_pages = int(np.count_nonzero(changed))
         least_gain = _WORTH_KEEPING * state_pages / max(self.changed_pages, 1)
         is_large = state_pages * PAGE > SMALL_BYTES
-        self._xor_pays = is_first or (
-            is_large and least_gain < 1 and self._gain(blocks, changed) > least_gain
-        )
-        self._sample = self._take_sample(blocks) if is_large and least_gain < 1 else None
+        may_pay = is_large and least_gain < 1
+        self._xor_pays = may_pay and self._gain(blocks, changed) > least_gain
+        self._sample = self._take_sample(blocks) if may_pay else None
         if is_first:
             self.changed_pages = state_pages // 2
 
@@ -69,7 +68,7 @@ class Outlook:
         both = changed[rows] & (sample.places[at[rows]] >= 0)
         step = int(both.sum()) // _COMPARED_PAGES + 1
         slots, places = blocks.slots[rows][both][::step], sample.places[at[rows]][both][::step]
-        return xor_gain(self._read(slots), sample.pages[places]) if len(slots) else 0.0
+        return xor_gain(self._read(slots), sample.pages[places])[0] if len(slots) else 0.0
 
     def _take_sample(self, blocks: Blocks) -> _Sample:
         rows = np.flatnonzero(blocks.rows["changed"])

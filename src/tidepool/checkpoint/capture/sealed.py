@@ -8,14 +8,16 @@ from functools import partial
 
 from msgspec.structs import replace
 
+from tidepool.checkpoint import packs
 from tidepool.checkpoint.capture import native
 from tidepool.checkpoint.capture.blocks import verified
 from tidepool.checkpoint.capture.encoder import Changes, best_frame
 from tidepool.checkpoint.capture.held import HeldPages, Holding
 from tidepool.checkpoint.capture.imprint import Imprint
 from tidepool.checkpoint.capture.shifts import ShiftFinder
+from tidepool.checkpoint.disk.version import pack_batches
 from tidepool.checkpoint.errors import NoBase
-from tidepool.checkpoint.tables.arrays import BLOCK_PAGES, PAGE, Array, batches, np, to_flags, to_masks
+from tidepool.checkpoint.tables.arrays import BLOCK_PAGES, PAGE, Array, np, to_flags
 from tidepool.checkpoint.tables.manifest import Manifest
 from tidepool.checkpoint.wire import codec
 from tidepool.checkpoint.wire.messages import (
@@ -31,7 +33,7 @@ from tidepool.model.job import Checkpoint
 
 _SAMPLE_FRAMES = 6
 _SAMPLE_BLOCKS = 64
-_FRAME_SHAPE = PLAIN_FRAME_PAGES + BLOCK_PAGES, PAGE
+_FRAME_SHAPE = PLAIN_FRAME_PAGES, PAGE
 
 
 @dataclass
@@ -61,6 +63,7 @@ class SealedCapture:
         self.manifest = imprint.manifest
         self.is_whole = len(holding.used) * PAGE == self.manifest.page_bytes
         self.held, self.key, self.imprint, self.holding = held, key, imprint, holding
+        self.packing = 1.0  # of the pages that are held
         self._ancestors = ancestors  # the oldest first
         self._offers: dict[Checkpoint, Offer] = {}
         self._new_rows: dict[Checkpoint, tuple[Array, Array]] = {}  # with the pages that each sends
@@ -94,30 +97,36 @@ class SealedCapture:
         for frame in self._frames(base, sample):
             wire_bytes += codec.wire_bytes(frame)
             page_bytes += sum(mask.bit_count() for mask in frame.sent) * PAGE
-            if frame.encoding is not Encoding.RAW:
+            if (
+                len(frame.payload) < sum(map(int.bit_count, frame.sent)) * PAGE
+            ):  # or it is cheap to make again
                 self._sampled[checkpoint, frame.rows[0], len(frame.rows)] = frame
         return len(encode(offer)) + wire_bytes * max(offer.disk_bytes, 1) // max(page_bytes, 1)
 
     def size(self, packing: float) -> tuple[int, float]:
-        """A first copy's size on the wire, and its pages' share that is left by compression.
+        """A first copy's size on the wire, and its pages' share that is left by packing.
 
         That comes from a sample if all are held, and otherwise from the last and what has been added.
         """
         manifest = self.manifest
-        if self.is_whole and len(manifest):
-            stops = np.cumsum(manifest.page_counts)
-            spots = np.linspace(0, stops[-1] - 1, _SAMPLE_BLOCKS)
-            rows = np.unique(np.searchsorted(stops, spots, side="right"))
-            if stops[-1] <= _SAMPLE_BLOCKS * BLOCK_PAGES:
-                rows = np.arange(len(stops))
-            buffer = np.empty((int(manifest.page_counts[rows].sum()), PAGE), np.uint8)
-            sample = self.read(self.imprint, self.holding, rows, manifest.present(rows), buffer)
-            packing = len(codec.compress(sample.reshape(-1).data)) / sample.nbytes
-        elif self._ancestors and len(used := self.holding.used):
-            grown = max(1 - self._ancestors[-1].manifest.page_bytes / manifest.page_bytes, 0)
-            slots = used[:: len(used) // _SAMPLE_BLOCKS + 1]
-            sample = self.held.read(slots, np.empty((len(slots), PAGE), np.uint8))
-            packing += grown * (len(codec.compress(sample.reshape(-1).data)) / sample.nbytes - packing)
+        if count := int((held := np.count_nonzero(self.holding.slots, axis=1)).sum()):
+            rows = np.unique(
+                np.searchsorted(np.cumsum(held), np.linspace(0, count - 1, _SAMPLE_BLOCKS), side="right")
+            )
+            if count <= _SAMPLE_BLOCKS * BLOCK_PAGES:
+                rows = np.flatnonzero(held)
+            buffer = np.empty((int(held[rows].sum()), PAGE), np.uint8)
+            sample = self.read(self.imprint, self.holding, rows, self.holding.slots[rows] != 0, buffer)
+            self.packing = (
+                sum(map(packs.packed_bytes, np.array_split(sample, -(-len(sample) // BLOCK_PAGES))))
+                / sample.nbytes
+            )
+            if self.is_whole:
+                packing = self.packing
+            elif self._ancestors:
+                packing += max(1 - self._ancestors[-1].manifest.page_bytes / manifest.page_bytes, 0) * (
+                    self.packing - packing
+                )
         return len(codec.offer_of(manifest).manifest) + int(packing * manifest.page_bytes), packing
 
     def read(self, imprint: Imprint, holding: Holding, rows: Array, flags: Array, to: Array) -> Array:
@@ -127,12 +136,17 @@ class SealedCapture:
         )
 
     def _whole(self, rows: Array) -> Iterator[Frame]:
-        work = batches(rows, self.manifest.page_counts[rows], PLAIN_FRAME_PAGES, SHORT_FRAME_ROWS)
+        work = pack_batches(rows, self.manifest.page_counts[rows], PLAIN_FRAME_PAGES, SHORT_FRAME_ROWS)
         buffer = np.empty(_FRAME_SHAPE, np.uint8)
         for some in work:
             present = self.manifest.present(some)
             pages = self.read(self.imprint, self.holding, some, present, buffer)
-            yield codec.plain_frame(some.tolist(), [-1] * len(some), to_masks(present).tolist(), pages)
+            yield self._sealed(best_frame(Changes(some, some, present, present, pages), None, None), None)
+
+    def _sealed(self, frame: Frame, base: Checkpoint | None) -> Frame:
+        if frame.encoding is not Encoding.PACKED:
+            return frame
+        return replace(frame, seal=codec.seal_of(frame, self.manifest.checkpoint, base))
 
     def _sent(self, base: Ancestor, rows: Array) -> Array:
         sent: Array = to_flags(base.dirty[rows]) & self.manifest.present(rows)
@@ -144,7 +158,7 @@ class SealedCapture:
             rows = np.flatnonzero(base.dirty)
             rows = rows[base.manifest.rows_named(self.manifest.names[rows]) < 0]
             self._new_rows[name] = rows.astype(np.int32), self._sent(base, rows).sum(axis=1, dtype=np.int32)
-        return list(batches(*self._new_rows[name], PLAIN_FRAME_PAGES, most_rows))
+        return list(pack_batches(*self._new_rows[name], PLAIN_FRAME_PAGES, most_rows))
 
     def _page_bytes(self, base: Ancestor, work: list[Array]) -> int:
         return int(self._sent(base, np.concatenate(work)).sum()) * PAGE if work else 0
@@ -167,7 +181,8 @@ class SealedCapture:
             sent, sources = self._sent(base, rows), base.sources[rows]
             pages = self.read(self.imprint, self.holding, rows, sent, buffer)
             changes = Changes(rows, sources, self.manifest.present(rows), sent, pages)
-            yield best_frame(changes, self._former_pages(base, changes, former), shifts)
+            frame = best_frame(changes, self._former_pages(base, changes, former), shifts)
+            yield self._sealed(frame, base.manifest.checkpoint)
 
     def _former_pages(self, base: Ancestor, changes: Changes, to: Array) -> Array | None:
         """The sent pages as they were, if all are known."""

@@ -23,7 +23,8 @@ _PROBE_BYTES = BLOCK + 32  # any moved stretch of this length has an anchor in i
 _PATIENCE = 8  # after so many frames in a row with no hit, only one in so many is probed
 _SEARCHED_BYTES = 4 * 2**20  # in vain, after which a frame is searched only if its probe hits
 _MAX_HITS = 16384
-_WORTH_A_PATCH = 0.75  # of the frame's size without one. Making it takes thrice the CPU of compressing.
+# Of the packs' size. Each holder has to rebuild a patch or an XOR from its base, and pack the pages itself.
+WORTH_A_BASE = 0.5
 _LEAST_REST, _MOST_REST = 8, 64  # frames, after one that was not. Heaps have many hits that lead nowhere.
 
 
@@ -63,7 +64,7 @@ class ShiftFinder:
             rows, patch = self._patch_by_fingerprints(content, hits)
         else:
             patch = _patch(content, held)
-        if len(rows) and len(patch) < _WORTH_A_PATCH * usual_bytes:
+        if len(rows) and len(patch) < WORTH_A_BASE * usual_bytes:
             self._misses = self._missed_bytes = self._rest = 0
         else:
             self._resting, self._rest = self._rest, min(max(2 * self._rest, _LEAST_REST), _MOST_REST)

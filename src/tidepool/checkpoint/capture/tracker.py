@@ -27,7 +27,7 @@ from tidepool.checkpoint.capture.scan import Scan, require_few
 from tidepool.checkpoint.capture.sealed import Ancestor, SealedCapture
 from tidepool.checkpoint.disk.pages import write_all
 from tidepool.checkpoint.disk.room import full_disk_as_no_room
-from tidepool.checkpoint.errors import NoCopy, TooLarge
+from tidepool.checkpoint.errors import BadCopy, NoCopy, TooLarge
 from tidepool.checkpoint.pages import PageSource
 from tidepool.checkpoint.restore.imprinting import Imprinting
 from tidepool.checkpoint.restore.pinned import PinnedFiles
@@ -369,6 +369,13 @@ class Capture(ExitStack):
         """The scan has named all but the blocks that are as they were."""
         if self._latest:
             is_same = ~blocks.names[:, -2:].any(axis=1)
+            formers = blocks.rows["former"][~is_same]
+            try:  # later names rest on these
+                self._latest.imprint.manifest.check_root()
+                self._tracker.parts.check(self._latest.imprint, formers[formers >= 0])
+            except BadCopy:
+                self._tracker.held.is_damaged = True
+                raise
             names = self._latest.imprint.manifest.names.view(np.uint8).reshape(-1, NAME_BYTES)
             blocks.names[is_same] = names[blocks.rows["former"][is_same]]
 

@@ -14,9 +14,9 @@ from weakref import finalize
 
 from tidepool import linux
 from tidepool.checkpoint.disk.pages import IN_MEMORY, PageFile, punch_hole
-from tidepool.checkpoint.disk.parts import PartFile
 from tidepool.checkpoint.disk.read_back import ReadBack
 from tidepool.checkpoint.disk.room import unless_read_only
+from tidepool.checkpoint.packs import slots_under
 from tidepool.checkpoint.tables import spill
 from tidepool.checkpoint.tables.arrays import (
     BLOCK,
@@ -51,10 +51,9 @@ class Heap:
 
     def hold(self, slots: Array, claim: SlotSet) -> None:
         """Those that are this file's. The caller makes sure that they are claimed already."""
-        parts = [self._masks_of(slots[span]) for span in spill.spans(len(slots), 16 * spill.SPAN_ROWS)]
+        masks = self._masks_of(slots)
         with self._lock:
-            for masks in parts:
-                self._add(claim, masks)
+            self._add(claim, masks)
 
     def hold_all(self, claim: SlotSet, size: int) -> None:
         """Every slot of a file of that size."""
@@ -154,18 +153,18 @@ class Heaps:
         self._path = path
         self._memory = linux.memfd_create("drafts")
         self._close_memory = finalize(self, os.close, self._memory)
-        self.parts = PartFile(path.parent)
         self.disk = Heap(path, 0, ZONE_GROUPS)
         self.memory = Heap(Path(f"/proc/self/fd/{self._memory}"), IN_MEMORY, 1)
 
     def open(self, mode: int = os.O_RDWR) -> PageFile:
         return PageFile(os.open(self._path, mode), os.dup(self._memory))
 
-    def hold(self, slots: Array, claim: SlotSet | None = None) -> SlotSet:
-        claim = claim or SlotSet()
-        for heap in (self.disk, self.memory):
-            heap.hold(slots.reshape(-1), claim)
-        return claim
+    def hold(self, addresses: Array, claim: SlotSet) -> None:
+        """All of every pack that has one of a table's pages."""
+        for span in spill.spans(len(addresses)):
+            slots = slots_under(addresses[span].reshape(-1))
+            for heap in (self.disk, self.memory):
+                heap.hold(slots, claim)
 
     def release(self, claim: SlotSet, *, sweep: bool = False) -> None:
         """Its space is kept for the next save to overwrite, unless it is swept."""
@@ -176,7 +175,6 @@ class Heaps:
         for heap in (self.disk, self.memory):
             heap.abandon()
         self._close_memory()
-        self.parts.close()
 
 
 def _padded(values: Array, at_least: int, multiple: int = 1) -> Array:

@@ -17,15 +17,15 @@ from enum import Enum
 from pathlib import Path
 
 from tidepool import durable
+from tidepool.checkpoint import packs
 from tidepool.checkpoint.disk import compaction, pages
 from tidepool.checkpoint.disk.heap import Heaps, SlotSet
-from tidepool.checkpoint.disk.pages import IN_MEMORY
 from tidepool.checkpoint.disk.record import Table, read_record, record_bytes, write_record
 from tidepool.checkpoint.disk.room import Reservation, Rooms, unless_read_only
-from tidepool.checkpoint.disk.version import PendingVersion, Reader
+from tidepool.checkpoint.disk.version import PendingVersion, Reader, is_in_memory
 from tidepool.checkpoint.errors import BadCopy, NoCopy, NoRoom, Unreadable
 from tidepool.checkpoint.tables import spill
-from tidepool.checkpoint.tables.arrays import BLOCK_PAGES, PAGE, np
+from tidepool.checkpoint.tables.arrays import BLOCK, BLOCK_PAGES, PAGE, Array, np
 from tidepool.checkpoint.tables.manifest import Manifest
 from tidepool.checkpoint.wire.delta import Delta
 from tidepool.model.ids import JobId
@@ -39,7 +39,7 @@ _RECORD = re.compile(r"([0-9]+)-([0-9]+)-([0-9a-f]{64})\.version")
 
 class Standing(Enum):
     VERIFIED = "verified"
-    IN_MEMORY = "in memory"  # a draft, whose new pages are verified only when it is saved or restored
+    IN_MEMORY = "in memory"  # a draft
     UNVERIFIED = "unverified"
     SET_ASIDE = "set aside"
 
@@ -53,11 +53,30 @@ class Version:
     claim: SlotSet = field(default_factory=SlotSet)
     size: int = 0  # on the disk, if it were the only one
     added: int = 0  # to the disk, when it was written
+    live: Array | None = None  # the slots' worth of its pages in each zone of the disk
     delta: Delta | None = None
     held: tuple[Manifest, Table, spill.Watch] | None = None  # in place of a record
     claims_all: bool = False  # until its record has been read, any page may be its own
     was_wrong: bool = False  # its bytes were read, and did not match
     is_bad: bool = False  # so they were again later, since a disk may give wrong bytes just once
+
+
+def _live_in_memory(table: Table) -> tuple[Array, Array]:
+    """The packs in memory that it has pages of, and the bytes of each that are those pages' share."""
+    some = [(its := table.addresses[span])[is_in_memory(its)] for span in spill.spans(len(table.addresses))]
+    firsts, wanted = np.unique(
+        packs.packs_of(np.concatenate([np.zeros(0, np.uint64), *some])), return_counts=True
+    )
+    return firsts, wanted * packs.weights(firsts)
+
+
+def _gather(writer: PendingVersion, manifest: Manifest, table: Table) -> None:
+    """Packs again what is left of earlier drafts' emptiest packs, which would keep their memory for ever."""
+    firsts, live = _live_in_memory(table)
+    if packs.lengths(firsts).sum() > compaction.DRAFTS_AT * live.sum():
+        sparse = firsts[2 * live < packs.lengths(firsts)]
+        with suppress(NoRoom):
+            writer.rewrite(manifest, table, lambda its: np.isin(packs.packs_of(its), sparse))
 
 
 class JobStore:
@@ -149,8 +168,8 @@ class JobStore:
     ) -> None:
         """Lists a version. If it rests on pages of others, pass `alarms` from before it took them."""
         checkpoint = manifest.checkpoint
+        self._secure(writer, manifest, table)
         if not writer.in_memory:
-            self._secure(writer, manifest, table)
             writer.spend(record_bytes(manifest))
             writer.file.sync()
         with self._lock:
@@ -177,7 +196,7 @@ class JobStore:
             if version and version.held:
                 # The writing stops if the draft is given up, or its memory would outlast a reclaim.
                 writer.is_wanted = lambda: checkpoint in self.versions
-                writer.reserve(int(reader.heaps.memory.claimed_pages(reader.claim).sum()) * PAGE)
+                writer.reserve(int(_live_in_memory(reader.table)[1].sum()))
                 self.commit(writer, reader.manifest, Table.join([reader.table]), alarms, version.delta)
         self.sweep_if_worth_it()
 
@@ -257,7 +276,9 @@ class JobStore:
             return
         try:
             for checkpoint in self.listed(Standing.VERIFIED)[-1:]:
-                self._compact(checkpoint)
+                for _ in range(compaction.MOST_ROUNDS):
+                    if not self._compact(checkpoint):
+                        break
         except (OSError, NoRoom, NoCopy, BadCopy) as error:
             log.info("Job %s: its copy was not compacted: %s", self.job, error)
         finally:
@@ -314,10 +335,16 @@ class JobStore:
         return self._heaps
 
     def _secure(self, writer: PendingVersion, manifest: Manifest, table: Table) -> None:
-        """Brings to the disk what a new version shares with drafts, and reads back the rest (rule 4)."""
+        """Brings to the disk what a new version shares with drafts, and reads back the rest (rule 4).
+
+        A draft only tidies its memory.
+        """
         try:
-            writer.rewrite(manifest, table, lambda slots: slots >= IN_MEMORY)
-            writer.read_back(manifest, table, lambda slots: (slots < IN_MEMORY) & ~writer.has_written(slots))
+            if writer.in_memory:
+                _gather(writer, manifest, table)
+                return
+            writer.rewrite(manifest, table, is_in_memory)
+            writer.read_back(manifest, table, lambda its: ~writer.has_written(its), unpacks=False)
         except BadCopy as error:
             writer.watch.check()
             self._verify_all(error)
@@ -334,7 +361,7 @@ class JobStore:
                 writer.watch.check()
             else:
                 if former and not former.held:  # if the write fails, either record may stay
-                    writer.heaps.hold(table.slots, former.claim)
+                    writer.heaps.hold(table.addresses, former.claim)
                 path = self._record_path(manifest.checkpoint)
                 size = write_record(path, manifest.encoded, table, writer.watch)
                 self._rooms.written_bytes += writer.written_bytes + size
@@ -344,22 +371,36 @@ class JobStore:
             writer.heaps.release(former.claim)
 
     def _hold(self, version: Version, heaps: Heaps, manifest: bytes | memoryview, table: Table) -> None:
-        heaps.hold(table.slots, version.claim)
+        heaps.hold(table.addresses, version.claim)
         version.size = int(heaps.disk.claimed_pages(version.claim).sum()) * PAGE + len(manifest)
+        zone_bytes = heaps.disk.zone_groups * BLOCK
+        version.live = live = np.zeros(len(heaps.disk.claimed_pages(version.claim)))
+        for span in spill.spans(len(table.addresses)):
+            some = table.addresses[span]
+            some = some[(some != 0) & ~is_in_memory(some)]
+            live += np.bincount(packs.offsets(some) // zone_bytes, packs.weights(some), len(live)) / PAGE
 
-    def _compact(self, checkpoint: Checkpoint) -> None:
+    def _compact(self, checkpoint: Checkpoint) -> bool:
+        """Says whether it moved anything."""
         with self._lock:
             disk, version = self._load().disk, self.versions.get(checkpoint)
-        if not version:
-            return
+        if not version or version.live is None:
+            return False
         zone_pages = disk.zone_groups * BLOCK_PAGES
-        zones = compaction.zones_to_empty(disk.claimed_pages(version.claim), zone_pages)
+        claimed, free = disk.claimed_pages(version.claim), self._rooms.disk.left() // PAGE
+        free += max(disk.stored_bytes() // PAGE - int(disk.claimed_pages().sum()), 0)
+        zones = compaction.zones_to_empty(version.live, zone_pages, free)
         if not len(zones):
-            return
+            zones = compaction.zones_to_squeeze(version.live, claimed, free)
+        if not len(zones):
+            return False
         with self.open(checkpoint) as reader, self.writer(reader.watch) as writer:
             with self.guarding(checkpoint):
                 writer.rewrite(
-                    reader.manifest, reader.table, lambda slots: np.isin(slots // zone_pages, zones)
+                    reader.manifest,
+                    reader.table,
+                    lambda its: np.isin(packs.first_slots(its) // zone_pages, zones),
+                    least=1,
                 )
             writer.spend(record_bytes(reader.manifest))
             writer.file.sync()
@@ -368,6 +409,7 @@ class JobStore:
                     moved = Version(Standing.VERIFIED, added=version.added, delta=version.delta)
                     self._list(moved, writer, reader.manifest, reader.table)
         self.sweep_if_worth_it()
+        return True
 
     def sweep_if_worth_it(self) -> None:
         if heaps := self._heaps:
@@ -389,8 +431,12 @@ class JobStore:
 
     def _verify_all(self, fault: BadCopy) -> None:
         """First just where the fault was, since reading a large copy whole takes many seconds."""
-        for checkpoint in self.listed(*GOOD) if fault.slots else ():
+        for checkpoint in self.listed(*GOOD) if fault.packs else ():
             with suppress(NoCopy, BadCopy), self.open(checkpoint) as reader, self.guarding(checkpoint):
-                reader.read_back(reader.manifest, reader.table, lambda slots: np.isin(slots, fault.slots))
+                reader.read_back(
+                    reader.manifest,
+                    reader.table,
+                    lambda its: np.isin(packs.packs_of(its), np.array(fault.packs, np.uint64)),
+                )
         for checkpoint in self.listed(*GOOD):
             self.verify(checkpoint)

@@ -8,6 +8,7 @@ import logging
 import os
 from pathlib import Path
 
+from tidepool.checkpoint import packs
 from tidepool.checkpoint.capture import native
 from tidepool.checkpoint.capture.native import address
 from tidepool.checkpoint.errors import BadCopy, Unreadable
@@ -99,6 +100,12 @@ class PageFile:
             raise BadCopy("A copy's pages are cut short.")
         native.check(error)
         return pages
+
+    def read_packs(self, addresses: Array) -> packs.Packs:
+        """The slots in which those pages' packs lie, end to end."""
+        slots, firsts = packs.slots_under(addresses), packs.first_slots(addresses)
+        content = self.read(slots).reshape(-1)
+        return packs.Packs(content, packs.moved(addresses, (np.searchsorted(slots, firsts) - firsts) * PAGE))
 
     def write(self, slots: Array, pages: Array) -> None:
         """The disk works behind it, so that little is left for `sync`."""

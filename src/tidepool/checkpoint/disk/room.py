@@ -49,6 +49,12 @@ class Room:
         with self._lock:
             return self._used(job)
 
+    def left(self) -> int:
+        left = self.limit - self.used()
+        if disk := os.statvfs(self._root) if self._root else None:
+            left = min(left, disk.f_bavail * disk.f_frsize - SPARE_BYTES)
+        return max(left, 0)
+
     def set_stored(self, job: JobId, size: int) -> None:
         with self._lock:
             writing = sum(held.spent for held in self._reservations if held.job == job)

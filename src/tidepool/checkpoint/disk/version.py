@@ -4,29 +4,59 @@ from __future__ import annotations
 
 import os
 import threading
+from collections import deque
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, closing, contextmanager
 from typing import Self
 
-from tidepool.checkpoint.capture.native import PART_BYTES
+from tidepool.checkpoint import packs
 from tidepool.checkpoint.disk.heap import Heaps, SlotSet
-from tidepool.checkpoint.disk.pages import IN_MEMORY, PageFile, aligned_pages
-from tidepool.checkpoint.disk.parts import hash_pages
+from tidepool.checkpoint.disk.pages import IN_MEMORY, aligned_pages
 from tidepool.checkpoint.disk.record import Table
 from tidepool.checkpoint.disk.room import Reservation, Room
 from tidepool.checkpoint.errors import BadCopy, NoCopy
+from tidepool.checkpoint.packs import Packs
 from tidepool.checkpoint.tables import spill
-from tidepool.checkpoint.tables.arrays import BLOCK_PAGES, Array, batches, block_pages, np
+from tidepool.checkpoint.tables.arrays import BLOCK, BLOCK_PAGES, PAGE, Array, batches, consecutive_runs, np
 from tidepool.checkpoint.tables.manifest import Manifest
 
 __all__ = ["READ_PAGES", "PendingVersion", "Reader", "Table"]
 
 READ_PAGES = 512  # at a time, by one thread
 _MOST_GROUPS_AHEAD = 1024  # that a writer claims; it costs no disk
+WORTH_COPYING = 7 / 8  # of a pack's pages must be wanted, or those are packed again
+
+
+def is_in_memory(addresses: Array) -> Array:
+    return packs.first_slots(addresses) >= IN_MEMORY
+
+
+def packing_of(table: Table) -> float:
+    """The share of its pages' bytes that their packs take, from a sample."""
+    some = table.addresses[:: len(table.addresses) // 1024 + 1]
+    return float(packs.weights(some[some != 0]).mean()) / PAGE if some.any() else 1.0
 
 
 def batches_of(manifest: Manifest, rows: Array) -> list[Array]:
     return list(batches(rows, manifest.page_counts[rows], READ_PAGES, READ_PAGES))
+
+
+def pack_batches(rows: Array, pages: Array, about_pages: int, most_rows: int = READ_PAGES) -> Iterator[Array]:
+    """As `batches`, but cut where spans end, since a pack that two batches share would be made again."""
+    starts = np.flatnonzero(np.diff(rows // packs.SPAN_ROWS, prepend=-1))
+    first = taken = 0
+    for start, stop, count in zip(
+        starts.tolist(),
+        [*starts[1:].tolist(), len(rows)],
+        np.add.reduceat(pages, starts).tolist() if len(rows) else [],
+        strict=False,
+    ):
+        if start > first and (taken + count > about_pages or stop - first > most_rows):
+            yield rows[first:start]
+            first, taken = start, 0
+        taken += count
+    if len(rows):
+        yield rows[first:]
 
 
 class Lease:
@@ -53,23 +83,72 @@ class Lease:
     def __exit__(self, *_: object) -> None:
         self.close()
 
-    def read_rows(self, manifest: Manifest, table: Table, rows: Array) -> Array:
+    def read_rows(self, manifest: Manifest, table: Table, rows: Array, buffer: Array | None = None) -> Array:
         """The non-zero pages of those rows, verified."""
-        return _verified(self.file, manifest, rows, table.slots[rows][manifest.present(rows)])
+        addresses = table.addresses[rows][manifest.present(rows)]
+        with _suspecting(addresses):
+            manifest.check(rows, pages := self.file.read_packs(addresses).unpack(buffer))
+        return pages
 
-    def read_back(self, manifest: Manifest, table: Table, is_wanted: Callable[[Array], Array]) -> None:
-        """Reads the wanted slots from the disk itself, and raises `BadCopy` unless they are right."""
-        sums, buffer = self.heaps.disk.read_back, aligned_pages(READ_PAGES + BLOCK_PAGES)
-        spans = [(span, (table.slots[span] != 0) & is_wanted(table.slots[span])) for span in _spans(table)]
-        groups = [np.unique(table.slots[span][wanted] // BLOCK_PAGES) for span, wanted in spans]
+    def read_unverified(self, addresses: Array) -> Array:
+        """Address 0 gives zeros."""
+        if addresses.all():
+            return self.file.read_packs(addresses).unpack()
+        pages = np.zeros((len(addresses), PAGE), np.uint8)
+        pages[addresses != 0] = self.file.read_packs(addresses[addresses != 0]).unpack()
+        return pages
+
+    def read_packed(
+        self, manifest: Manifest, table: Table, rows: Array, flags: Array, least: float = WORTH_COPYING
+    ) -> Packs:
+        """The flagged pages of those rows, verified. A pack stays as it is if `least` of it is wanted."""
+        addresses = table.addresses[rows][flags]
+        _, of_page, wanted = np.unique(packs.packs_of(addresses), return_inverse=True, return_counts=True)
+        counts = packs.counts(addresses)
+        stays = (counts > 0) & (wanted[of_page] >= least * counts)
+        with _suspecting(addresses[stays]):
+            (kept := self.file.read_packs(addresses[stays]).without_gaps()).check()
+        if stays.all():
+            return kept
+        again = np.zeros_like(flags)
+        again[flags] = ~stays
+        some, again = rows[again.any(axis=1)], again[again.any(axis=1)]
+        pages = self.read_rows(manifest, table, some)[again[manifest.present(some)]]
+        both = kept.then(packs.pack(pages, np.repeat(some, again.sum(axis=1))))
+        addresses[np.argsort(~stays, kind="stable")] = both.addresses
+        return Packs(both.content, addresses)
+
+    def read_back(
+        self, manifest: Manifest, table: Table, is_wanted: Callable[[Array], Array], *, unpacks: bool = True
+    ) -> None:
+        """Reads the wanted addresses from the disk itself, and raises `BadCopy` unless they are right.
+
+        What has no sum is checked against its digest, and if it `unpacks` against the manifest too.
+        """
+        spans = [
+            (span, (its := table.addresses[span]).astype(bool) & is_wanted(its)) for span in _spans(table)
+        ]
+        groups = [
+            np.unique(packs.slots_under(table.addresses[span][wanted]) // BLOCK_PAGES)
+            for span, wanted in spans
+        ]
         if not sum(map(len, groups)):
             return
+        needed, buffer = np.unique(np.concatenate(groups)), aligned_pages(READ_PAGES + BLOCK_PAGES)
         with closing(self.file.uncached()) as disk:
-            sound = sums.check_sums(disk, np.unique(np.concatenate(groups)))
-            for span, wanted in spans:
-                wanted[wanted] = ~np.isin(table.slots[span][wanted] // BLOCK_PAGES, sound)
+            doubted = np.setdiff1d(needed, self.heaps.disk.read_back.check_sums(disk, needed), True)
+            for span, wanted in spans if len(doubted) else ():
+                addresses = table.addresses[span][wanted]
+                starts = packs.offsets(addresses)
+                ends = (starts + packs.lengths(addresses) - 1) // BLOCK
+                wanted[wanted] = np.searchsorted(doubted, starts // BLOCK) < np.searchsorted(
+                    doubted, ends, "right"
+                )
                 for rows in batches_of(manifest, np.flatnonzero(wanted.any(axis=1)) + span.start):
-                    _verified(disk, manifest, rows, table.slots[rows][manifest.present(rows)], buffer)
+                    with _suspecting(addresses := table.addresses[rows][manifest.present(rows)]):
+                        (found := disk.read_packs(addresses)).check()
+                        if unpacks or not packs.counts(addresses).all():
+                            manifest.check(rows, found.unpack(buffer))
 
 
 class Reader(Lease):
@@ -81,20 +160,21 @@ class Reader(Lease):
         super().__init__(heaps, closed, watch)
         self.manifest = manifest
         self.table = table
-        heaps.hold(table.slots, self.claim)
+        heaps.hold(table.addresses, self.claim)
 
-    def read(self, rows: Array) -> Array:
-        return self.read_rows(self.manifest, self.table, rows)
+    def read(self, rows: Array, buffer: Array | None = None) -> Array:
+        """Verified, at the start of `buffer`. Several threads may read at once."""
+        return self.read_rows(self.manifest, self.table, rows, buffer)
 
     def batches(self, rows: Array) -> list[Array]:
         return batches_of(self.manifest, rows)
 
     def verify(self) -> None:
-        self.read_back(self.manifest, self.table, lambda slots: slots != 0)
+        self.read_back(self.manifest, self.table, lambda addresses: addresses != 0)
 
 
 class PendingVersion(Lease):
-    """Appends the pages of a version that is not listed yet, to the disk or to memory."""
+    """Appends the packs of a version that is not listed yet, to the disk or to memory."""
 
     _MODE = os.O_RDWR
 
@@ -118,9 +198,7 @@ class PendingVersion(Lease):
         self._lock = threading.Lock()
         self._own = SlotSet()
         self._taken: list[Array] = [np.zeros(0, np.int64)]
-        self._free_groups = self._taken[0]
-        # Pages of blocks that are not wholly new are packed into one group after another.
-        self._open_group, self._open_pages = 0, BLOCK_PAGES
+        self._free: deque[range] = deque()  # runs of slots
         self.cleanup.callback(self.release_room)
         self.cleanup.callback(self._let_go)
 
@@ -133,106 +211,85 @@ class PendingVersion(Lease):
     def release_room(self) -> None:
         self._room.release(self._reservation)
 
-    def has_written(self, slots: Array) -> Array:
-        return np.isin(slots // BLOCK_PAGES, np.concatenate(self._taken))
+    def has_written(self, addresses: Array) -> Array:
+        return np.isin(packs.first_slots(addresses) // BLOCK_PAGES, np.concatenate(self._taken))
 
-    def check(self, manifest: Manifest, rows: Array, slots: Array, given: Array, pages: Array) -> Array:
-        """Raises `BadCopy` unless the rows consist of `pages`, where `given` says, and else of their `slots`.
-
-        Returns the parts of `pages`.
-        """
-        present, parts = manifest.present(rows), np.empty((*given.shape, PART_BYTES), np.uint8)
-        if (others := present & ~given).any():
-            parts[others] = self.heaps.parts.read(slots[others])
-        doubted = np.flatnonzero(manifest.differ(rows, hash_pages(pages, present, given, parts)))
-        for some in batches(doubted, others[doubted].sum(axis=1), READ_PAGES, READ_PAGES):
-            its_parts, its_slots = parts[some], slots[some][others[some]]
-            hashes = hash_pages(self.file.read(its_slots), present[some], others[some], its_parts)
-            if len(wrong := rows[some][manifest.differ(rows[some], hashes)]):
-                raise manifest.mismatch(int(wrong[0]))
-            is_on_disk = its_slots < IN_MEMORY
-            self.heaps.parts.write(its_slots[is_on_disk], its_parts[others[some]][is_on_disk])
-        found: Array = parts[given]
-        return found
-
-    def store(self, table: Table, changed: Array, pages: Array, parts: Array | None = None) -> None:
-        """Writes the flagged pages of some rows, which `pages` consists of, and updates `table` to match."""
-        is_whole = np.repeat(changed.all(axis=1), changed.sum(axis=1))  # for each page, its block
-        slots = np.empty(len(pages), np.int64)
-        self.spend(pages.nbytes)
+    def store(self, new: Packs) -> Array:
+        """Appends packs that are verified and have no gaps. Returns the new addresses of their pages."""
+        edges = np.append(packs.offsets(packs.distinct(new.addresses)), len(new.content))
+        shifts, first = np.zeros(len(edges) - 1, np.int64), 0
         with self._lock:
-            self.written_bytes += pages.nbytes
-            for some, append in ((is_whole, self._append_blocks), (~is_whole, self._append_pages)):
-                if some.any():
-                    slots[some] = append(pages if some.all() else pages[some])
-        if parts is not None and not self.in_memory:
-            self.heaps.parts.write(slots, parts)
-        table.slots[changed] = slots
+            while first < len(shifts):
+                start = int(edges[first])
+                free = self._run_for(int(edges[first + 1]) - start, len(new.content) - start)
+                stop = int(np.searchsorted(edges, start + len(free) * PAGE, "right")) - 1
+                shifts[first:stop] = free.start * PAGE - start
+                self._append(new.content[start : edges[stop]])
+                first = stop
+        return packs.moved(new.addresses, shifts[np.searchsorted(edges, packs.offsets(new.addresses))])
 
-    def rewrite(self, manifest: Manifest, table: Table, is_moving: Callable[[Array], Array]) -> None:
-        """Appends some of a version's pages anew. Their blocks are verified, or rot would get a sound sum."""
+    def rewrite(
+        self,
+        manifest: Manifest,
+        table: Table,
+        is_moving: Callable[[Array], Array],
+        least: float = WORTH_COPYING,
+    ) -> None:
+        """Appends some of a version's pages anew. They are verified, or rot would get a sound sum."""
         for span in _spans(table):
-            moving = (table.slots[span] != 0) & is_moving(table.slots[span])
-            found = np.flatnonzero(moving.any(axis=1))
-            for some in batches(found, moving[found].sum(axis=1), READ_PAGES, READ_PAGES):
+            moving = (table.addresses[span] != 0) & is_moving(table.addresses[span])
+            for some in pack_batches(
+                np.flatnonzero(moving.any(axis=1)) + span.start,
+                moving.sum(axis=1)[moving.any(axis=1)],
+                READ_PAGES,
+            ):
                 if not self.is_wanted():
                     raise NoCopy("The draft was given up while it was being written.")
-                part, flags = table.take(rows := some + span.start), moving[some]
-                with _suspecting(part.slots[part.slots != 0]):
-                    pages = self.file.read(part.slots[flags])
-                    parts = self.check(manifest, rows, part.slots, flags, pages)
-                self.store(part, flags, pages, parts)
-                table.put(rows, part)
+                part, flags = table.take(some), moving[some - span.start]
+                part.addresses[flags] = self.store(self.read_packed(manifest, table, some, flags, least))
+                table.put(some, part)
 
-    def _append_blocks(self, pages: Array) -> Array:
-        return self._write(block_pages(self._take_groups(len(pages) // BLOCK_PAGES)).reshape(-1), pages)
-
-    def _append_pages(self, pages: Array) -> Array:
-        used, count = self._open_pages, len(pages)
-        groups = np.append(self._open_group, self._take_groups((used + count - 1) // BLOCK_PAGES))
-        self._open_pages = BLOCK_PAGES  # in case the write fails
-        slots = self._write(block_pages(groups).reshape(-1)[used : used + count], pages)
-        self._open_group, self._open_pages = int(groups[-1]), (used + count - 1) % BLOCK_PAGES + 1
-        return slots
-
-    def _write(self, slots: Array, pages: Array) -> Array:
-        self.file.write(slots, pages)
-        if not self.in_memory:
-            self._heap.read_back.wrote(slots, pages)
-        return slots
-
-    def _take_groups(self, count: int) -> Array:
-        if (lacking := count - len(self._free_groups)) > 0:
+    def _run_for(self, size: int, rest: int) -> range:
+        """Free slots in a row, for a pack of that size. `rest` bytes are yet to be written."""
+        free = self._free
+        while not (free and len(free[0]) * PAGE >= size):
+            if len(free) > 1:
+                free.popleft()
+                continue
             ahead = min(sum(map(len, self._taken)), _MOST_GROUPS_AHEAD)
-            self._taken.append(self._heap.allocate(self._own, max(lacking, ahead)))
-            self._free_groups = np.concatenate([self._free_groups, self._taken[-1]])
-        groups, self._free_groups = self._free_groups[:count], self._free_groups[count:]
-        return groups
+            self._taken.append(groups := self._heap.allocate(self._own, max(-(-rest // BLOCK), ahead)))
+            for start, stop in consecutive_runs(groups):
+                run = range(int(groups[start]) * BLOCK_PAGES, (int(groups[stop - 1]) + 1) * BLOCK_PAGES)
+                free.append(range(free.pop().start, run.stop) if free and free[-1].stop == run.start else run)
+        return free[0]
+
+    def _append(self, content: Array) -> None:
+        whole, left = divmod(len(content), PAGE)
+        self.spend(size := (whole + bool(left)) * PAGE)
+        last = np.zeros((int(bool(left)), PAGE), np.uint8)
+        last[:, :left] = content[whole * PAGE :]
+        free = self._free.popleft()  # and stays out if a write fails, since its group's sum would be wrong
+        for start, pages in ((0, content[: whole * PAGE].reshape(-1, PAGE)), (whole, last)):
+            if len(pages):
+                self.file.write(slots := np.arange(len(pages)) + (free.start + start), pages)
+                if not self.in_memory:
+                    self._heap.read_back.wrote(slots, pages)
+        self._free.appendleft(free[size // PAGE :])
+        self.written_bytes += size
 
     def _let_go(self) -> None:
         self.heaps.release(self.claim)
         self.heaps.release(self._own, sweep=not self.is_listed)
 
 
-def _verified(
-    file: PageFile, manifest: Manifest, rows: Array, slots: Array, buffer: Array | None = None
-) -> Array:
-    with _suspecting(slots):
-        pages, present = file.read(slots, buffer), manifest.present(rows)
-        hashes = hash_pages(pages, present, present, np.empty((*present.shape, PART_BYTES), np.uint8))
-        if len(wrong := rows[manifest.differ(rows, hashes)]):
-            raise manifest.mismatch(int(wrong[0]))
-    return pages
-
-
 @contextmanager
-def _suspecting(slots: Array) -> Iterator[None]:
+def _suspecting(addresses: Array) -> Iterator[None]:
     try:
         yield
     except BadCopy as error:
-        error.slots = slots.tolist()
+        error.packs = packs.distinct(addresses).tolist()
         raise
 
 
 def _spans(table: Table) -> Iterator[slice]:
-    return spill.spans(len(table.slots))
+    return spill.spans(len(table.addresses))

@@ -16,6 +16,8 @@ import msgspec
 from blake3 import blake3
 from msgspec import Meta, Raw, Struct
 
+from tidepool.checkpoint.capture import native
+from tidepool.checkpoint.capture.native import address
 from tidepool.checkpoint.errors import BadCopy
 from tidepool.checkpoint.tables import spill
 from tidepool.checkpoint.tables.arrays import BLOCK, BLOCK_PAGES, PAGE, Array, block_pages, find, np, to_flags
@@ -55,7 +57,8 @@ def place_keys(entries: Array, positions: Array) -> Array:
 class Manifest:
     def __init__(self, encoded: bytes | memoryview, job: JobId, checkpoint: Checkpoint) -> None:
         """Raises `BadCopy` unless `encoded` is a sound manifest of exactly that checkpoint."""
-        _require(digest_of(spill.pieces(encoded)).hex() == checkpoint.root, "does not match the root hash")
+        self.encoded, self.checkpoint = encoded, checkpoint
+        self.check_root()
         try:
             document = _decoder.decode(encoded)
             _require(document.format == Format.MANIFEST.version, "is of an unknown format")
@@ -69,8 +72,6 @@ class Manifest:
         sizes = (len(document.positions), len(document.names))
         _require(rows <= MAX_BLOCKS and sizes == (4 * rows, NAME_BYTES * rows), "miscounts its blocks")
 
-        self.encoded = encoded
-        self.checkpoint = checkpoint
         self.extra = document.extra
         self.positions = spill.joined([np.frombuffer(document.positions, "<u4")])
         self.names: Array = np.frombuffer(document.names, NAME_TYPE)
@@ -82,6 +83,10 @@ class Manifest:
 
     def __len__(self) -> int:
         return len(self.names)
+
+    def check_root(self) -> None:
+        root = digest_of(spill.pieces(self.encoded)).hex()
+        _require(root == self.checkpoint.root, "does not match the root hash")
 
     def present(self, rows: Array) -> Array:
         """For each row, which of its pages are not zeros."""
@@ -105,14 +110,20 @@ class Manifest:
             found[near[differs]] = -1
         return rows
 
-    def mismatch(self, row: int) -> BadCopy:
-        return BadCopy(f"Block {row} of checkpoint {self.checkpoint.number} does not match its hash.")
+    def check(self, rows: Array, pages: Array) -> None:
+        """Raises `BadCopy` unless `pages` are the non-zero pages of those rows."""
+        assert pages.nbytes == int(self.page_counts[rows].sum()) * PAGE
+        masks, parts = self._masks[rows], np.empty((len(rows), BLOCK_PAGES, native.PART_BYTES), np.uint8)
+        native.calls().hash_pages(address(pages), address(masks), address(masks), len(rows), address(parts))
+        self.check_parts(rows, parts)
 
-    def differ(self, rows: Array, hashes: Array) -> Array:
-        """Flags the rows that have not those hashes."""
+    def check_parts(self, rows: Array, parts: Array) -> None:
+        """Likewise, from the parts (capture/names.h) of their pages."""
+        masks, hashes = self._masks[rows], np.empty((len(rows), DIGEST_BYTES), np.uint8)
+        native.calls().join_parts(address(parts), address(masks), len(rows), address(hashes))
         own = self.names.view(np.uint8).reshape(-1, NAME_BYTES)[rows, :DIGEST_BYTES]
-        flags: Array = np.any(own != hashes, axis=1)
-        return flags
+        if len(wrong := rows[np.any(own != hashes, axis=1)]):
+            raise BadCopy(f"Block {wrong[0]} of checkpoint {self.checkpoint.number} does not match its hash.")
 
     @cached_property
     def _name_index(self) -> tuple[Array, Array]:

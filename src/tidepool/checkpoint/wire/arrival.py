@@ -64,7 +64,7 @@ class Arrival:
 
     def share(self, donor: Reader) -> None:
         """Keeps that version's pages for as long as it may rest on them."""
-        self.writer.heaps.hold(donor.table.slots, self.writer.claim)
+        self.writer.heaps.hold(donor.table.addresses, self.writer.claim)
 
     def finish(self) -> None:
         with self.lock:

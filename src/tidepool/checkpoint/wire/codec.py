@@ -1,4 +1,4 @@
-"""Encodes blocks as frames, each of which the receiver can check against the manifest by itself."""
+"""Encodes blocks as frames, each of which the receiver can check by itself."""
 
 from __future__ import annotations
 
@@ -6,20 +6,23 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 
 import zstandard
+from blake3 import blake3
+from msgspec import msgpack
 from msgspec.structs import replace
 
+from tidepool.checkpoint import packs
 from tidepool.checkpoint.disk.version import PendingVersion, Reader, Table
 from tidepool.checkpoint.errors import BadCopy
+from tidepool.checkpoint.packs import Packs
 from tidepool.checkpoint.tables import spill
 from tidepool.checkpoint.tables.arrays import PAGE, Array, np, to_flags
 from tidepool.checkpoint.tables.entries import MAX_MANIFEST_BYTES
 from tidepool.checkpoint.tables.manifest import Manifest
 from tidepool.checkpoint.wire.messages import Encoding, Frame, Offer, encode
+from tidepool.model.job import Checkpoint
 
 SAMPLE_STRIDE = 17  # shares no factor with the strides that arrays tend to have
 _WORD = 8
-INCOMPRESSIBLE = 0.98  # a sample that keeps this much of its size
-_NOT_WORTH_PACKING = 0.9  # likewise. Doubles shrink by a few per cent, for more CPU than sending them.
 _MAX_DICTIONARY_BYTES = 12 * 2**20  # zstd holds three times as much
 
 
@@ -102,14 +105,45 @@ def _untransform(encoding: Encoding, content: bytes | memoryview, former: Array 
     return pages if former is None else np.bitwise_xor(former, pages, out=former)
 
 
-def plain_frame(rows: list[int], sources: list[int], sent: list[int], pages: Array) -> Frame:
-    """It refers to `pages`, and does not copy them, unless a sample shows that they are worth compressing."""
-    content = pages.reshape(-1).data
-    if len(pages) > 2 * SAMPLE_STRIDE:
-        sample = pages[::SAMPLE_STRIDE].tobytes()
-        if len(compress(sample)) >= _NOT_WORTH_PACKING * len(sample):
-            return Frame(rows, sources, sent, Encoding.RAW, [], content)
-    return Frame(rows, sources, sent, Encoding.PLAIN, [], memoryview(compress(content)))
+def packed_frame(rows: list[int], sources: list[int], sent: list[int], packed: Packs) -> Frame:
+    every = Packs.parse(packed.content.data).addresses
+    is_in_order = np.array_equal(every, packed.addresses)
+    picks = b"" if is_in_order else np.searchsorted(every, packed.addresses).astype("<u2").tobytes()
+    return Frame(rows, sources, sent, Encoding.PACKED, [], packed.content.data, picks)
+
+
+def seal_of(frame: Frame, checkpoint: Checkpoint, base: Checkpoint | None) -> bytes:
+    """The runner's word that those packs, which it has unpacked and compared, make those blocks.
+
+    Only a runner gives it. A holder takes a frame that still bears it unopened, and unpacks any other.
+    """
+    roots = checkpoint.root, base.root if base and max(frame.sources) >= 0 else ""
+    digests = Packs.parse(frame.payload).digests()
+    return blake3(
+        msgpack.encode((*roots, frame.rows, frame.sources, frame.sent, frame.picks, digests))
+    ).digest()
+
+
+def without_packs(frame: Frame) -> Frame:
+    """For a host of 0.5.1, which verifies the pages itself."""
+    if frame.encoding is not Encoding.PACKED:
+        return frame
+    content = _packs_in(frame).unpack().reshape(-1).data if frame.payload else frame.payload
+    if len(frame.payload) >= len(content):
+        return Frame(frame.rows, frame.sources, frame.sent, Encoding.RAW, [], content)
+    return Frame(frame.rows, frame.sources, frame.sent, Encoding.PLAIN, [], memoryview(compress(content)))
+
+
+def _packs_in(frame: Frame) -> Packs:
+    packed = Packs.parse(frame.payload)
+    if frame.picks:
+        picks = np.frombuffer(frame.picks, "<u2", len(frame.picks) // 2)
+        if not len(picks) or picks.max() >= len(packed.addresses):
+            raise BadCopy("A frame refers to pages that it does not have.")
+        packed = Packs(packed.content, packed.addresses[picks]).without_gaps()
+    if len(packed.addresses) != sum(map(int.bit_count, frame.sent)):
+        raise BadCopy("A frame has other pages than its blocks do.")
+    return packed
 
 
 def wire_bytes(frame: Frame) -> int:
@@ -128,29 +162,47 @@ def check_frame(frame: Frame, manifest: Manifest, base: Reader | None) -> None:
         raise BadCopy("A frame refers to blocks that do not exist.")
     rows, sources = np.array(frame.rows), np.array(frame.sources)
     present, sent = manifest.present(rows), to_flags(np.array(frame.sent))
-    inherited = base.table.take(sources).slots != 0 if base else np.zeros_like(present)
+    inherited = base.table.take(sources).addresses != 0 if base else np.zeros_like(present)
     if (sent & ~present).any() or (present & ~sent & ~inherited).any():
         raise BadCopy("A frame has other pages than its blocks do.")
 
 
 def store_frame(frame: Frame, manifest: Manifest, base: Reader | None, writer: PendingVersion) -> Table:
-    """Rebuilds a checked frame's blocks, verifies them, writes them, and says where they are.
-
-    A block that gets a page in memory is verified only if it is ever brought to the disk, or restored.
-    """
+    """Verifies a checked frame, writes its pages as packs, and says where its blocks are."""
     rows, sources = np.array(frame.rows), np.array(frame.sources)
     present, sent = manifest.present(rows), to_flags(np.array(frame.sent))
-    size = int(np.count_nonzero(sent)) * PAGE
-    reference = base.read(np.array(frame.reference)).tobytes() if base and frame.reference else b""
-    content = frame.payload if frame.encoding is Encoding.RAW else decompress(frame.payload, size, reference)
-    if len(content) != size:
-        raise BadCopy("A frame is cut short.")
     table = base.table.take(sources) if base else Table.blank(len(rows))
-    table.slots[~present] = 0
-    is_xor = frame.encoding in (Encoding.XOR, Encoding.XOR_SHUFFLE)
-    new = _untransform(frame.encoding, content, writer.file.read(table.slots[sent]) if is_xor else None)
-    is_put_off = writer.in_memory and sent.any(axis=1).all()
-    writer.store(
-        table, sent, new, None if is_put_off else writer.check(manifest, rows, table.slots, sent, new)
-    )
+    table.addresses[~present] = 0
+
+    def verified(new: Array) -> Array:
+        blocks = new
+        if (others := present & ~sent).any():
+            blocks = np.empty((np.count_nonzero(present), PAGE), np.uint8)
+            blocks[sent[present]], blocks[others[present]] = (
+                new,
+                writer.read_unverified(table.addresses[others]),
+            )
+        manifest.check(rows, blocks)
+        return new
+
+    if frame.encoding is Encoding.PACKED:
+        (packed := _packs_in(frame)).check()
+        if not frame.seal:
+            verified(packed.unpack())
+        elif frame.seal != seal_of(frame, manifest.checkpoint, base.manifest.checkpoint if base else None):
+            raise BadCopy("A frame does not match its seal.")
+    else:
+        size = int(np.count_nonzero(sent)) * PAGE
+        reference = base.read(np.array(frame.reference)).tobytes() if base and frame.reference else b""
+        content = (
+            frame.payload if frame.encoding is Encoding.RAW else decompress(frame.payload, size, reference)
+        )
+        if len(content) != size:
+            raise BadCopy("A frame is cut short.")
+        is_xor = frame.encoding in (Encoding.XOR, Encoding.XOR_SHUFFLE)
+        new = _untransform(
+            frame.encoding, content, writer.read_unverified(table.addresses[sent]) if is_xor else None
+        )
+        packed = packs.pack(verified(new), np.repeat(rows, sent.sum(axis=1)))
+    table.addresses[sent] = writer.store(packed)
     return table

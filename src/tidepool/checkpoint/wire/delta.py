@@ -38,13 +38,15 @@ class Delta:
             while self._room < 0:
                 self.forgotten = next(iter(self._frames)) + 1
                 self._room += len(self._frames.pop(self.forgotten - 1).payload)
-        self._outlines.append(msgspec.msgpack.encode(Outline(frame.rows, frame.sources, frame.sent)))
+        self._outlines.append(
+            msgspec.msgpack.encode(Outline(frame.rows, frame.sources, frame.sent, frame.seal))
+        )
 
     def settle(self) -> Delta | None:
         """What is worth keeping once the version is whole."""
         self._frames = {
             index: each
             for index, each in self._frames.items()
-            if each.encoding not in (Encoding.PLAIN, Encoding.RAW)
+            if each.encoding not in (Encoding.PLAIN, Encoding.RAW, Encoding.PACKED)
         }
         return self if self.offer.base else None

@@ -33,11 +33,14 @@ _Mask: TypeAlias = Annotated[int, Meta(ge=0, le=0xFFFF)]
 
 
 class Encoding(IntEnum):
+    """PLAIN and RAW are only for hosts of 0.5.1."""
+
     PLAIN = 0
     XOR = 1  # with the pages at the same places in the source rows
     XOR_SHUFFLE = 2  # and then byte 0 of every 8-byte word, byte 1 of every word, ...
     PATCH = 3  # compressed with the reference rows as a dictionary, for data that has moved
     RAW = 4  # plain, and not compressed
+    PACKED = 5  # see packs.py
 
 
 class _Message(Struct, frozen=True, array_like=True, tag=True):
@@ -51,6 +54,7 @@ class Have(_Message, frozen=True):
     takes_short_pieces: bool = True
     takes_raw: bool = True
     frame_rows: Annotated[int, Meta(ge=SHORT_FRAME_ROWS)] = SHORT_FRAME_ROWS  # the most that it takes
+    takes_packs: bool = False
 
 
 class Offer(_Message, frozen=True):
@@ -58,6 +62,7 @@ class Offer(_Message, frozen=True):
     manifest: memoryview  # compressed, with the base's manifest as a dictionary
     disk_bytes: Annotated[int, Meta(ge=0)] = 0  # what a holder of the base should reserve for a delta
     alone: bool = False  # the manifests are so long that no dictionary was used
+    packing: Annotated[float, Meta(ge=0, le=2)] = 1.0  # about what packs take, as a share of their pages
 
 
 class Want(_Message, frozen=True):
@@ -72,20 +77,25 @@ class Frame(_Message, frozen=True):
     encoding: Encoding
     reference: Annotated[list[_Row], Meta(max_length=MAX_REFERENCE_ROWS)]
     payload: memoryview
+    picks: bytes = (
+        b""  # a uint16 for each sent page: which of the packs' pages it is. Empty if all, in order.
+    )
+    seal: bytes = b""  # see `codec.seal_of`
 
     @property
     def stands_alone(self) -> bool:
         """Whether it owes nothing to a base, so that any holder of its blocks can make it again."""
-        is_plain = self.encoding in (Encoding.PLAIN, Encoding.RAW)
+        is_plain = self.encoding in (Encoding.PLAIN, Encoding.RAW, Encoding.PACKED)
         return is_plain and max(self.sources) < 0 and not self.reference
 
 
 class Outline(Struct, frozen=True, array_like=True):
-    """Never sent. It stands for a plain frame, whose payload can be read from the version."""
+    """Never sent. It stands for a frame, whose payload can be read from the version."""
 
     rows: list[_Row]
     sources: list[_Source]
     sent: list[_Mask]
+    seal: bytes
 
 
 class End(_Message, frozen=True):
@@ -111,7 +121,7 @@ def encode(message: Message) -> memoryview:
     if not isinstance(message, Offer) or len(message.manifest) < spill.LARGE_BYTES:
         return memoryview(msgspec.msgpack.encode(message))
     bare = np.frombuffer(msgspec.msgpack.encode(replace(message, manifest=memoryview(b""))), np.uint8)
-    tail = len(msgspec.msgpack.encode((message.disk_bytes, message.alone))) - 1
+    tail = len(msgspec.msgpack.encode((message.disk_bytes, message.alone, message.packing))) - 1
     return spill.joined([bare[: -tail - 2], *spill.as_msgpack(message.manifest), bare[-tail:]]).data
 
 

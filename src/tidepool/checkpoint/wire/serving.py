@@ -9,17 +9,16 @@ from itertools import chain
 
 from msgspec.structs import replace
 
-from tidepool.checkpoint.disk.pages import PageFile
 from tidepool.checkpoint.disk.record import Table
-from tidepool.checkpoint.disk.version import Lease, Reader
-from tidepool.checkpoint.tables.arrays import Array, batches, np, to_flags, to_masks
+from tidepool.checkpoint.disk.version import Lease, Reader, pack_batches, packing_of
+from tidepool.checkpoint.tables.arrays import Array, np, to_flags, to_masks
 from tidepool.checkpoint.tables.manifest import Manifest
 from tidepool.checkpoint.wire import messages
 from tidepool.checkpoint.wire.arrival import Arrival, Arrivals
-from tidepool.checkpoint.wire.codec import offer_of, plain_frame
+from tidepool.checkpoint.wire.codec import offer_of, packed_frame, seal_of
 from tidepool.checkpoint.wire.delta import Delta
 from tidepool.checkpoint.wire.difference import Difference
-from tidepool.checkpoint.wire.messages import SHORT_FRAME_ROWS, Frame, Offer, Outline
+from tidepool.checkpoint.wire.messages import SHORT_FRAME_ROWS, Frame, Offer
 from tidepool.model.job import Checkpoint
 
 OpenBase = Callable[[Sequence[Checkpoint]], Reader | None]  # the newest of those that is here too
@@ -28,6 +27,7 @@ OpenBase = Callable[[Sequence[Checkpoint]], Reader | None]  # the newest of thos
 class Stored:
     def __init__(self, reader: Reader, delta: Delta | None, open_base: OpenBase) -> None:
         self.manifest = reader.manifest
+        self.packing = packing_of(reader.table)
         self._reader = reader
         self._delta = delta
         self._open_base = open_base
@@ -36,7 +36,8 @@ class Stored:
         delta, reader = self._delta, self._reader
         if delta is not None and delta.offer.base in have:
             frames = (
-                _filled(delta[index], reader.file, reader.table, most_rows) for index in range(len(delta))
+                _filled(delta, index, reader, self.manifest, reader.table, most_rows)
+                for index in range(len(delta))
             )
             return delta.offer, chain.from_iterable(frames)
         if not (base := self._open_base(have)):
@@ -56,6 +57,7 @@ class Relayed:
         self, arrival: Arrival, arrivals: Arrivals, stop: threading.Event, open_base: OpenBase
     ) -> None:
         self.manifest = arrival.manifest
+        self.packing = arrival.delta.offer.packing if arrival.delta is not None else 1.0
         self._arrival = arrival
         self._arrivals = arrivals
         self._stop = stop
@@ -99,7 +101,7 @@ class Relayed:
             first = max(index, min(delta.forgotten, len(delta)))
             skipped.extend(range(index, first))
             chosen, index = (first, first + 1) if first < len(delta) else (skipped.popleft(), first)
-            yield from _filled(delta[chosen], arrival.writer.file, arrival.table, most_rows)
+            yield from _filled(delta, chosen, arrival.writer, self.manifest, arrival.table, most_rows)
 
     def _wait_for(self, condition: Callable[[], bool]) -> None:
         self._arrivals.wait_for(lambda: condition() or not self._arrival.receivers, self._stop)
@@ -107,17 +109,23 @@ class Relayed:
             raise ConnectionError("The transfer that this one passes on has broken.")
 
 
-def _filled(frame: Frame | Outline, file: PageFile, table: Table, most_rows: int) -> Iterator[Frame]:
-    """The pages are not verified. The receiver does that."""
+def _filled(
+    delta: Delta, index: int, lease: Lease, manifest: Manifest, table: Table, most_rows: int
+) -> Iterator[Frame]:
+    """A frame that is read again keeps its seal only if it comes out as it was."""
+    frame = delta[index]
     if isinstance(frame, Frame) and len(frame.rows) <= most_rows:
         yield frame
         return
     for at in range(0, len(frame.rows), most_rows):
         rows, sources, sent = (each[at : at + most_rows] for each in (frame.rows, frame.sources, frame.sent))
-        yield plain_frame(rows, sources, sent, file.read(table.slots[rows][to_flags(np.array(sent))]))
+        packed = lease.read_packed(manifest, table, np.array(rows), to_flags(np.array(sent)))
+        again = packed_frame(rows, sources, sent, packed)
+        is_same = frame.seal == seal_of(again, manifest.checkpoint, delta.offer.base)
+        yield replace(again, seal=frame.seal) if is_same else again
 
 
 def _whole_frames(lease: Lease, manifest: Manifest, table: Table, rows: Array) -> Iterator[Frame]:
-    for batch in batches(rows, manifest.page_counts[rows], messages.PLAIN_FRAME_PAGES, SHORT_FRAME_ROWS):
-        masks = to_masks(manifest.present(batch)).tolist()
-        yield plain_frame(batch.tolist(), [-1] * len(batch), masks, lease.read_rows(manifest, table, batch))
+    for batch in pack_batches(rows, manifest.page_counts[rows], messages.PLAIN_FRAME_PAGES, SHORT_FRAME_ROWS):
+        packed = lease.read_packed(manifest, table, batch, present := manifest.present(batch))
+        yield packed_frame(batch.tolist(), [-1] * len(batch), to_masks(present).tolist(), packed)

@@ -10,13 +10,14 @@ from tidepool.model.job import Checkpoint
 
 
 class Source(Protocol):
-    """Several transfers may use it at once, each on its own thread. `BadCopy` withdraws it.
-
-    A frame's payload must stay as it is until the transfer asks for the next.
-    """
+    """Several transfers may use it at once, each on its own thread. `BadCopy` withdraws it."""
 
     @property
     def manifest(self) -> Manifest: ...
+
+    @property
+    def packing(self) -> float:
+        """As in `Offer`."""
 
     def delta(self, have: Sequence[Checkpoint], most_rows: int) -> tuple[Offer, Iterator[Frame]] | None:
         """Against one of those versions, if it can, in frames of up to `most_rows`.

@@ -1,0 +1,191 @@
+/* Packs runs of pages, and unpacks them. packs.py calls it, and docs/formats/copy-store.md has the layout.
+ *
+ * It needs only the 16-byte vectors that every x86_64 CPU has. See journal/packed-frames.md. */
+
+#include <stdint.h>
+#include <string.h>
+
+enum { PAGE = 4096, MOST_PAGES = 32, MOST = MOST_PAGES * PAGE, UNIT = 64, WORD = 8 };
+enum { STRIDE = MOST / WORD + 64 }; /* between planes, which would otherwise share their places in the cache */
+enum { TRIAL_PAGES = 2, TRIAL_EVERY = 256 };
+enum { RAW, ZSTD, PLANES, DIFFERENCES };
+
+typedef struct { char digest[32]; uint32_t size; uint16_t codec, count; } Head;
+
+/* One thread's libzstd and scratch space. The functions come from the library that Python has loaded. */
+typedef struct {
+    size_t (*compress)(void *, void *, size_t, const void *, size_t);
+    size_t (*decompress)(void *, void *, size_t, const void *, size_t);
+    void *matching, *coding, *decoding; /* `coding` looks for next to no matches, as planes have none */
+    uint8_t *planes, *pages;
+} Packer;
+
+typedef uint8_t Bytes __attribute__((vector_size(16), aligned(1), may_alias));
+typedef uint64_t Words __attribute__((vector_size(16), aligned(1), may_alias));
+typedef uint64_t Word __attribute__((aligned(1), may_alias));
+
+#define UNROLLED _Pragma("GCC unroll 8")
+#define ZIP_2(at) at, at + 16, at + 1, at + 17
+#define ZIP_8(at) ZIP_2(at), ZIP_2(at + 2), ZIP_2(at + 4), ZIP_2(at + 6)
+#ifdef __clang__
+#define ZIPPED(a, b, at) __builtin_shufflevector(a, b, ZIP_8(at))
+#else
+#define ZIPPED(a, b, at) __builtin_shuffle(a, b, (Bytes){ZIP_8(at)})
+#endif
+
+/* Of 128 bytes. Four riffles turn sixteen words into eight planes, and three more turn them back. */
+static inline __attribute__((always_inline)) void riffle(Bytes *lines, int times) {
+    UNROLLED for (int turn = 0; turn < times; turn++) {
+        Bytes next[WORD];
+        UNROLLED for (int i = 0; i < WORD / 2; i++) {
+            next[2 * i] = ZIPPED(lines[i], lines[i + WORD / 2], 0);
+            next[2 * i + 1] = ZIPPED(lines[i], lines[i + WORD / 2], 8);
+        }
+        UNROLLED for (int i = 0; i < WORD; i++) lines[i] = next[i];
+    }
+}
+
+/* Byte k of every word goes to plane k. A smooth series of doubles leaves small second differences. */
+static inline __attribute__((always_inline)) void split(const uint8_t *in, size_t size, uint8_t *planes, int codec) {
+    Words before = {0};
+    for (size_t at = 0; at < size; at += WORD * sizeof(Bytes)) {
+        Bytes lines[WORD];
+        UNROLLED for (int i = 0; i < WORD; i++) {
+            Words words = ((const Words *)(in + at))[i], between = {before[1], words[0]};
+            Words bend = words - 2 * between + before;
+            before = words;
+            if (codec == DIFFERENCES) words = bend << 1 ^ -(bend >> 63);
+            lines[i] = (Bytes)words;
+        }
+        riffle(lines, 4);
+        UNROLLED for (int k = 0; k < WORD; k++) *(Bytes *)(planes + k * STRIDE + at / WORD) = lines[k];
+    }
+}
+
+static void join(const uint8_t *const *planes, size_t size, uint8_t *out, int codec) {
+    for (size_t at = 0; at < size; at += WORD * sizeof(Bytes)) {
+        Bytes lines[WORD];
+        UNROLLED for (int k = 0; k < WORD; k++) lines[k] = *(const Bytes *)(planes[k] + at / WORD);
+        riffle(lines, 3);
+        UNROLLED for (int i = 0; i < WORD; i++) ((Bytes *)(out + at))[i] = lines[i];
+    }
+    uint64_t word = 0, step = 0;
+    if (codec == DIFFERENCES)
+        UNROLLED for (Word *at = (Word *)out; at < (Word *)(out + size); at++) *at = word += step += *at >> 1 ^ -(*at & 1);
+}
+
+/* Whether 256 of its bytes make so few equal pairs that coding them would gain little. Noise makes 128. */
+static int is_noise(const uint8_t *plane, size_t size) {
+    uint16_t seen[256] = {0};
+    int pairs = 0;
+    for (size_t i = 0, step = size / 256 - 1; i < 256; i++) pairs += seen[plane[i * step]]++;
+    return pairs < 300;
+}
+
+/* Returns the bytes that it wrote, or `size` if that saves nothing. An error of libzstd is a vast number. */
+static size_t encode(Packer *packer, int codec, const uint8_t *in, size_t size, uint8_t *out) {
+    if (codec == RAW) return size;
+    if (codec == ZSTD) {
+        size_t packed = packer->compress(packer->matching, out, size, in, size);
+        return packed < size ? packed : size;
+    }
+    if (codec == PLANES) split(in, size, packer->planes, PLANES);
+    else split(in, size, packer->planes, DIFFERENCES);
+    size_t each = size / WORD, at = WORD * sizeof(uint16_t);
+    for (int k = 0; k < WORD; k++) {
+        const uint8_t *plane = packer->planes + k * STRIDE;
+        size_t packed = is_noise(plane, each) ? each : packer->compress(packer->coding, out + at, each, plane, each);
+        if (packed >= each) memcpy(out + at, plane, packed = each);
+        memcpy(out + k * sizeof(uint16_t), &(uint16_t){packed}, sizeof(uint16_t));
+        at += packed;
+    }
+    return at < size ? at : size;
+}
+
+/* Returns the pages, which are in `out` unless they were not packed, or null if the pack is malformed. */
+static const uint8_t *decode(Packer *packer, Head head, const uint8_t *in, uint8_t *out) {
+    size_t size = head.count * PAGE, each = size / WORD, at = WORD * sizeof(uint16_t);
+    if (head.codec == RAW) return head.size == size ? in : NULL;
+    if (head.codec == ZSTD) return packer->decompress(packer->decoding, out, size, in, head.size) == size ? out : NULL;
+    if (head.codec > DIFFERENCES || head.size < at) return NULL;
+    const uint8_t *planes[WORD];
+    for (int k = 0; k < WORD; k++) {
+        uint16_t packed;
+        memcpy(&packed, in + k * sizeof packed, sizeof packed);
+        if (at + packed > head.size) return NULL;
+        uint8_t *room = packer->planes + k * STRIDE;
+        if (packed != each && packer->decompress(packer->decoding, room, each, in + at, packed) != each) return NULL;
+        planes[k] = packed == each ? in + at : room;
+        at += packed;
+    }
+    join(planes, size, out, head.codec);
+    return out;
+}
+
+/* Tries each codec on the middle of a run. A dearer one must save a tenth more than the best before it. */
+static int choose(Packer *packer, const uint8_t *in, size_t count, uint8_t *scratch, double *share) {
+    size_t size = (count < TRIAL_PAGES ? count : TRIAL_PAGES) * PAGE, least = size;
+    const uint8_t *sample = in + (count - size / PAGE) / 2 * PAGE;
+    int best = RAW;
+    for (const int *codec = (const int[]){PLANES, DIFFERENCES, ZSTD, RAW}; *codec != RAW; codec++) {
+        size_t packed = encode(packer, *codec, sample, size, scratch);
+        if (10 * packed < 9 * least) best = *codec, least = packed;
+    }
+    *share = (double)least / size;
+    return best;
+}
+
+/* A pack for each of `counts`, end to end and without their digests. Returns their size, or 0 if one did not
+ * unpack to its pages. `out` needs room for the pages and a UNIT for each pack. */
+size_t pack(Packer *packer, const uint8_t *in, const int64_t *counts, size_t runs, uint8_t *out) {
+    uint8_t *start = out;
+    int codec = RAW;
+    double expected = 1;
+    for (size_t run = 0, untried = TRIAL_EVERY; run < runs; run++) {
+        size_t count = counts[run], size = count * PAGE;
+        uint8_t *body = out + sizeof(Head);
+        if (untried >= TRIAL_EVERY || (codec == RAW && !is_noise(in + WORD - 1, size - WORD)))
+            codec = choose(packer, in, count, body, &expected), untried = 0;
+        Head head = {.size = encode(packer, codec, in, size, body), .codec = codec, .count = count};
+        double surprise = (double)head.size / size - expected;
+        untried += count > TRIAL_PAGES && (surprise > 0.1 || surprise < -0.2) ? TRIAL_EVERY * count / MOST_PAGES : count;
+        if (head.size == size) head.codec = RAW, memcpy(body, in, size);
+        memcpy(out, &head, sizeof head);
+        const uint8_t *again = decode(packer, head, body, packer->pages);
+        if (!again || memcmp(again, in, size)) return 0;
+        size_t padding = -(sizeof head + head.size) % UNIT;
+        memset(body + head.size, 0, padding);
+        in += size, out = body + head.size + padding;
+    }
+    return out - start;
+}
+
+/* Page i of `pages` gets what lies at `addresses[i]` of `in`. `order` sorts the addresses, whose fields are as
+ * in packs.py. Returns 0 if a pack is malformed. */
+int unpack(Packer *packer, const uint8_t *in, size_t in_size, const uint64_t *addresses, const int64_t *order,
+           size_t wanted, uint8_t *pages) {
+    for (size_t first = 0, stop; first < wanted; first = stop) {
+        uint64_t address = addresses[order[first]];
+        size_t at = (address >> 26) * UNIT, size = (address >> 14 & 4095) * UNIT, count = address >> 7 & 127;
+        int is_in_place = 1;
+        for (stop = first; stop < wanted && addresses[order[stop]] >> 7 == address >> 7; stop++)
+            is_in_place &= (addresses[order[stop]] & 127) == stop - first && order[stop] - order[first] == (int64_t)(stop - first);
+        if (at + (size ? size : PAGE) > in_size) return 0;
+        const uint8_t *found = in + at;
+        if (size) {
+            Head head;
+            memcpy(&head, found, sizeof head);
+            if (head.count != count || count > MOST_PAGES || sizeof head + head.size > size) return 0;
+            uint8_t *out = is_in_place && stop - first == count ? pages + order[first] * PAGE : packer->pages;
+            if (!(found = decode(packer, head, found + sizeof head, out))) return 0;
+        }
+        for (size_t i = first; i < stop; i++) {
+            size_t index = addresses[order[i]] & 127;
+            const uint8_t *from = found + index * PAGE;
+            uint8_t *to = pages + order[i] * PAGE;
+            if (index >= (size ? count : 1)) return 0;
+            if (to != from) memcpy(to, from, PAGE);
+        }
+    }
+    return 1;
+}
