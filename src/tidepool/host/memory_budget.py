@@ -29,7 +29,6 @@ LOOK_SECONDS = (0.1, 30.0)  # least and most
 UNNOTICED_BYTES = 32 * 2**20  # by which the machine's use may grow before the jobs are measured again
 SLOWEST_MEASURE_SECONDS = 0.05  # of CPU. A job with more files or processes than that lends nothing.
 EXPECTED_SECONDS = 5.0  # within which memory that has been asked for is taken
-USUAL_EXPANSION = 4  # of real programs' pages, from the wire to memory
 
 
 @dataclass
@@ -121,9 +120,9 @@ class MemoryBudget:
         cached = sum(_beyond_least(each) for each in others if not _is_in_use(each))
         return cached < lacking and any(map(_is_in_use, others))
 
-    async def make_room_for_draft(self, wire_bytes: int) -> None:
+    async def make_room_for_draft(self, size: int) -> None:
         """Memory that only makes a runner's next capture cheaper gives way to another host's unsaved work."""
-        await self.expect(size := USUAL_EXPANSION * wire_bytes)
+        await self.expect(size)
         for tracker in self._largest_first():
             if self._taken() + size > self._spare and _beyond_least(tracker) and not self._granted[tracker]:
                 await in_thread(tracker.shrink)

@@ -248,7 +248,8 @@ class Proposal(Struct, frozen=True):
     # The runner holds only what has changed since this checkpoint, so it can serve only a host that has it,
     # or a later draft. None if it holds everything.
     base: Checkpoint | None = None
-    changed: int = 0  # bytes of pages since the saved checkpoint, not compressed; what a holder writes
+    changed: int = 0  # bytes of pages since the saved checkpoint, not compressed, as a runner holds them
+    packed: int = 0  # what a holder keeps of those. 0 from a host of 0.5.1.
     stored: int = 0  # what a whole copy takes of a holder's disk.
     must_be_saved: bool = False  # its runner waits for that, so a draft will not do
     platform: Platform | None = None  # that a snapshot is bound to; None for a checkpoint of files

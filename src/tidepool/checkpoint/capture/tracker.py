@@ -63,6 +63,7 @@ class Sealed:
     changed: int  # bytes of pages since the saved checkpoint
     is_small: bool  # it costs little to keep once it has been saved
     step_size: int  # on the wire, for a holder of the capture before it
+    packed: int  # what a holder keeps of `changed`
 
 
 @dataclass
@@ -334,7 +335,16 @@ class Capture(ExitStack):
             tracker.snapshots.add(snapshot)
             self.close()
         is_small = manifest.page_bytes <= outlook.SMALL_BYTES
-        return snapshot, Sealed(manifest.checkpoint, base, size, delta_size, changed, is_small, step_size)
+        return snapshot, Sealed(
+            manifest.checkpoint,
+            base,
+            size,
+            delta_size,
+            changed,
+            is_small,
+            step_size,
+            int(changed * snapshot.packing),
+        )
 
     def close(self) -> None:
         """Harmless during or after `seal`, and when repeated."""

@@ -201,7 +201,7 @@ class HolderPlacement:
 
     def _worn(self, job: Job, weight: float) -> float:
         """For the time by which sharing a disk's budget with so much would delay its saves."""
-        tuning, size = self._state.tuning, job.pace.changed_size or self._state.tuning.usual_delta
+        tuning, size = self._state.tuning, job.pace.packed_size or self._state.tuning.usual_delta
         return tuning.wear_weight * weight_of(size) * weight * DAY / self._state.fleet.writes.daily
 
     def _age_behind(self, job: Job, link: Link) -> float:
