@@ -113,7 +113,7 @@ def _pages_at(file: int, pack: int) -> memoryview:
     if not length:
         return memoryview(content)
     if len(content) < length or blake3(content[32:]).digest() != content[:32]:
-        raise Damage(f"the pack at {offset} fails its digest")
+        raise Damage(f"the pack at {offset} fails its hash")
     _, size, codec, count = _PACK.unpack_from(content)
     if count != pack % 128:
         raise Damage(f"the pack at {offset} has other pages than its address says")

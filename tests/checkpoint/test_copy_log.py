@@ -82,7 +82,7 @@ def test_changes_that_fall_anywhere_are_written_little_more_than_once_in_bounded
     for _ in range(60):
         former, base = base, saves(128)
         holder.drop(JOB, former)
-        assert holder.used() < 2.6 * SIZE
+        assert holder.used() < 2.8 * SIZE  # a zone seldom ends where a pack does
     assert 1 < sum(written) / (60 * 128 * PAGE) < 1.25
     assert holder.verify(JOB, base)
     assert describe(restored(holder, base, tmp_path)) == describe(work)

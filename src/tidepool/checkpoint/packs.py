@@ -32,6 +32,7 @@ SPAN_ROWS = 16  # no pack reaches further, or reading a stretch of the state wou
 UNIT = 64
 SLOT_BIT, _OFFSET_BIT, _LENGTH_BIT, _COUNT_BIT = 32, 26, 14, 7
 _DIGEST_BYTES = 32
+_SCRATCH_BYTES = 33 * PAGE  # for the planes of packs.c, or its pages
 _HEAD = struct.Struct("<32xIHH")  # after the digest: the size of the body, its codec, its count of pages
 _LEVEL, _CODE_LITERALS = 100, 1002  # libzstd's parameters
 _MATCHING, _CODING = {_LEVEL: 1}, {_LEVEL: -1000, _CODE_LITERALS: 1}
@@ -208,7 +209,7 @@ class _Packer:
         finalize(self, zstd.ZSTD_freeDCtx, contexts[-1]).atexit = False
         if not all(contexts):
             raise MemoryError
-        self._scratch = np.empty((2, (MOST_PAGES + 1) * PAGE), np.uint8)
+        self._scratch = np.empty((2, _SCRATCH_BYTES), np.uint8)
         functions = (ctypes.cast(each, c_void_p) for each in (zstd.ZSTD_compress2, zstd.ZSTD_decompressDCtx))
         self.fields = (c_void_p * 7)(*functions, *contexts, *map(pointer, self._scratch))
 
