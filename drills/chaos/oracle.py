@@ -447,7 +447,9 @@ class Oracle:
         vouched = [name for name in new.holders if name in keepers or (name, key) in self._damaged]
         require(len(vouched) == len(new.holders), "P1", f"a holder of {job} has no whole, synced copy")
         labs = {
-            self._world.machines[name].desktop.lab for name in vouched if name != runner.machine.desktop.name
+            self._world.machines[name].desktop.lab
+            for name in vouched
+            if name not in (run.machine.desktop.name, runner.machine.desktop.name)
         }
         require(len(labs) >= 2, "P1", f"{job} was saved with no two labs besides its runner")
         require(self._world.layout.can_keep(labs), "P1", f"{job} was saved only in erased labs")

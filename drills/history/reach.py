@@ -28,6 +28,7 @@ from drills.history.testimony import (
 from drills.history.upkeep import restarted
 from drills.record import Withdraw
 from drills.scenario import Action
+from tidepool.model.line import FIRST_LENT_EPOCH
 
 _SAVERS = ("exit", "exit-snapshots", "restart-files-snapshots", "background-snapshots", "vm")
 _SNAPSHOTS = ["snapshots whose last link was read from a disk", "restores from a snapshot"]
@@ -66,6 +67,7 @@ _WANTED = {
     "promises-decay": ["restores of a job with a damaged copy"],
     "promises-stale": ["restores of a job with a damaged copy"],
     "promises-long-cut": ["jobs taken from a campus after its five minutes"],
+    "promises-alone": ["lines adopted that began without a broker"],
     "promises-rot": ["jobs read back", "shelves rotted", "stories of sharing", "stories of quota"],
 }
 _SHORTEST_SAVE_SECONDS = 0.5  # no scenario saves twice a second
@@ -77,6 +79,11 @@ def reached(run: Evidence) -> dict[str, int]:
     return {
         "gaps in saved numbers": sum(_gaps(run)),
         "drafts saved after their runner's death": sum(_rescues(run)),
+        "lines adopted that began without a broker": sum(
+            each.get("from_draft", False) and each["epoch"] >= FIRST_LENT_EPOCH
+            for instances in run.instances.values()
+            for each in instances
+        ),
         "restores on a holder": sum(_restores_on_holders(run)),
         "saves held up in flight": sum(_held_up(run)),
         "saves in flight at a holder's death": sum(_past_a_holders_death(run)),

@@ -23,7 +23,7 @@ def instances_resume_from_the_latest_save(run: Evidence) -> Iterator[str]:
 
 
 def only_a_save_is_resumed_from(run: Evidence) -> Iterator[str]:
-    """A draft must be saved first. Then status shows its number, which P1 follows to the disks."""
+    """A trial's epoch shows only with a save of its draft or later work, which P1 follows to the disks."""
     for job, instances in run.instances.items():
         origins = {each["epoch"]: each["resumed_from"] for each in instances}
         for status in run.statuses.get(job, ()):

@@ -9,8 +9,10 @@ from msgspec.structs import replace
 from drills.chaos import disk, network, servers, shell, worker
 from tidepool.broker.core import Batch, BrokerCore
 from tidepool.broker.core.jobs import transitions
+from tidepool.broker.core.jobs.changes import Changes
 from tidepool.broker.vault.questions import WriteForJob
-from tidepool.host.core import HostCore, effects, events
+from tidepool.host.core import HostCore, effects, events, share
+from tidepool.model import line
 from tidepool.model.host_messages import Due, Holding, News
 from tidepool.model.job import FINAL_STATES, Cause, Ending, JobRecord, JobState, Outcome
 from tidepool.model.platforms import ANYWHERE, Cpu
@@ -26,6 +28,7 @@ from tidepool.model.site_messages import (
     Save,
     ToCampus,
 )
+from tidepool.site import records
 
 
 def on_the_wire(patch, tamper):
@@ -149,6 +152,33 @@ def a_trial_takes_itself_for_the_runner(patch):
         return handle(promoted) + handle(Due(event.job, trial.epoch, event.record.next_number, 0.0, 1.0))
 
     hosts_act(patch, act)
+
+
+def a_trial_is_adopted_with_its_draft_unsaved(patch):
+    save = Changes._save
+
+    def adopt_only(changes, record, order):
+        if order.adopts:
+            return replace(changes._adopt(record, order.adopts), version=record.version + 1)
+        return save(changes, record, order)
+
+    patch(Changes, "_save", adopt_only)
+
+
+def a_controller_alone_takes_the_next_epoch(patch):
+    patch(line, "next_lent_epoch", lambda record, author: record.last_epoch + 1)
+
+
+def a_line_outlasts_a_takeover(patch):
+    joined = line.joined
+
+    def regardless(record, ahead):
+        if ahead.trial and ahead.trial.epoch > record.last_epoch and record.runner != ahead.runner:
+            return line.with_trials(record, ahead.trials)
+        return joined(record, ahead)
+
+    for module in (line, records, share):
+        patch(module, "joined", regardless)
 
 
 def a_killed_command_is_started_again(patch):

@@ -14,6 +14,9 @@ from drills.chaos.users import Users
 from drills.chaos.verdict import Broken
 from tests.chaos import mutants
 from tests.chaos.scripted import Pool
+from tests.site.test_site_alone import a_cut_off_campus_loses_its_job
+from tests.site.test_site_drafts import THIN
+from tests.site.test_site_trials import drafted_job
 from tidepool.broker.vault.questions import ReadInputs
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.host_messages import News
@@ -164,7 +167,16 @@ def a_slot_comes_free_for_a_restore_or_a_queued_job():
     pool.finish(*jobs)
 
 
+def a_runner_with_a_draft_dies():
+    pool = Pool(grid("north", 3, 3), THIN, link_fill=0.02)
+    pool.runner(job := drafted_job(pool)).kill()
+    pool.finish(job)
+
+
 CAUGHT = {
+    mutants.a_trial_is_adopted_with_its_draft_unsaved: (a_runner_with_a_draft_dies, "P3"),
+    mutants.a_controller_alone_takes_the_next_epoch: (a_cut_off_campus_loses_its_job, "rule 7"),
+    mutants.a_line_outlasts_a_takeover: (a_cut_off_campus_loses_its_job, "P2"),
     mutants.no_epoch_check: (a_stale_runner_finishes_first, "P3"),
     mutants.every_host_is_its_own_lab: (a_job_runs_in_the_only_lab, "P1"),
     mutants.no_sync: (a_stale_runner_wakes_and_then_every_copy_rots, "P1"),

@@ -61,6 +61,10 @@ def test_a_job_that_ends_meanwhile_survives_the_loss_of_its_host():
 
 
 def test_a_trial_is_discarded_if_another_campus_has_taken_the_job_over():
+    a_cut_off_campus_loses_its_job()
+
+
+def a_cut_off_campus_loses_its_job():
     pool = Pool([*grid("north", 2, 3), *grid("south", 3, 1)])
     south = [each for each in pool.machines.values() if each.desktop.campus == "south"]
     for machine in south:

@@ -225,9 +225,8 @@ class Changes:
 
     def _save(self, record: JobRecord, save: Save) -> JobRecord:
         proposal = save.proposal
-        self._host(
-            _runner_of(_on_the_line(record, proposal.checkpoint.epoch), proposal.checkpoint.epoch).host
-        )
+        maker = _runner_of(_on_the_line(record, proposal.checkpoint.epoch), proposal.checkpoint.epoch)
+        self._host(maker.host)
         if save.adopts:
             record = self._adopt(record, save.adopts)
         runner = record.runner
@@ -235,7 +234,7 @@ class Changes:
             raise RefusedError("only a save that adopts a trial may be of its work")
         if proposal.checkpoint != record.draft:
             _check_is_next(record, proposal.checkpoint)
-        if runner.host in save.holders:
+        if runner.host in save.holders or maker.host in save.holders:
             raise RefusedError("the runner is not one of the copies")
         holders = self._holders(save.holders)
         if len({holder.lab for holder in holders}) < 2:

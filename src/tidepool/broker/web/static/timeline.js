@@ -52,7 +52,8 @@ function story(instance, last, { source }, end) {
   const { resumed_from: origin, started_at: started, ended_at: ended, lost_at: lost } = instance;
   const ran = instance.ran_seconds ?? Math.max(0, (instance.stopped_at ?? ended) - started);
   const first = source ? `Restored from checkpoint ${source.checkpoint} of job ${source.job}` : "Started";
-  const beginning = origin ? `Restored from checkpoint ${origin}` : first;
+  const kind = instance.from_draft ? "draft" : "checkpoint";
+  const beginning = origin ? `Restored from ${kind} ${origin}` : first;
   return html(
     "p",
     {},
