@@ -174,7 +174,7 @@ def a_line_outlasts_a_takeover(patch):
 
     def regardless(record, ahead):
         if ahead.trial and ahead.trial.epoch > record.last_epoch and record.runner != ahead.runner:
-            return line.with_trials(record, ahead.trials)
+            return line.with_trials(replace(record, draft=None), ahead.trials)
         return joined(record, ahead)
 
     for module in (line, records, share):

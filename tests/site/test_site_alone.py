@@ -1,5 +1,7 @@
 """A campus that cannot reach the brokers goes on protecting its jobs, and commits when it can."""
 
+from math import inf
+
 import pytest
 from msgspec.structs import replace
 
@@ -64,17 +66,22 @@ def test_a_trial_is_discarded_if_another_campus_has_taken_the_job_over():
     a_cut_off_campus_loses_its_job()
 
 
-def a_cut_off_campus_loses_its_job():
-    pool = Pool([*grid("north", 2, 3), *grid("south", 3, 1)])
+def with_a_holder_on_south(**options):
+    pool = Pool([*grid("north", 2, 3), *grid("south", 3, 2)])
     south = [each for each in pool.machines.values() if each.desktop.campus == "south"]
     for machine in south:
         machine.lend(False)
     pool.run(5)
-    job = pool.submit()
+    job = pool.submit(**options)
     pool.until(lambda: pool.starts(job))
     for machine in south:
         machine.lend(True)
-    pool.until(lambda: any(each in south for each in pool.holders(job)), 300)
+    pool.until(lambda: any(each in south for each in pool.holders(job)), 600)
+    return pool, job, south
+
+
+def a_cut_off_campus_loses_its_job():
+    pool, job, south = with_a_holder_on_south()
     cut_off(pool)
     pool.run(30)
     pool.starts(job)[0].machine.power_off()
@@ -85,6 +92,23 @@ def a_cut_off_campus_loses_its_job():
     pool.until(lambda: not trial.is_executing, 60)
     pool.finish(job)
     assert pool.oracle.output(record(pool, job)) == successor.lines
+
+
+@pytest.mark.parametrize("is_back", [True, False])
+def test_another_campus_takes_much_unsaved_work_over_only_once_it_has_redone_it(is_back):
+    pool, job, south = with_a_holder_on_south(checkpoint_every=None)
+    pool.controllers["north-site"].core._campuses["north"].state.jobs[job].rest_until = inf  # no more saves
+    pool.run(1200)
+    cut_off(pool)
+    pool.run(1000)
+    runner, trial = pool.starts(job)
+    assert trial.machine in south and record(pool, job).epoch == 1
+    assert record(pool, job).trials[0].drafted_at
+    if is_back:
+        pool.heal()
+    pool.until(lambda: not record(pool, job).trial, 900)
+    pool.finish(job)
+    assert pool.oracle.output(record(pool, job)) == (runner if is_back else trial).lines
 
 
 def test_a_host_cannot_make_itself_a_trial():

@@ -37,7 +37,7 @@ class Reconciler:
         self.replicas = keeper.replicas
         self._candidates = Candidates(state, RunnerPlacement(state), transfers, inputs, keeper.gap)
         self._restoring = Restoring(state, self._candidates, self.queue)
-        saving = Saving(state, pacer, keeper)
+        self._saving = saving = Saving(state, pacer, keeper)
         self._running = Running(state, saving, self._candidates, self._restoring, keeper, self._results)
         self._trials = Trials(state, saving, self._restoring, keeper)
 
@@ -82,9 +82,7 @@ class Reconciler:
         """When the campus begins or ceases to do without a broker."""
         self._candidates.abandon(job)
         self._candidates.give_up_move_target(job)
-        self._keeper.withdraw(job)
-        job.save.give_up()
-        self._pacer.plan_again(job)
+        self._saving.begin_again(job)
 
     def forget(self, job: Job) -> None:
         self._restoring.enter(job, RunPhase.IDLE)

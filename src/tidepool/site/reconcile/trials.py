@@ -100,17 +100,33 @@ class Trials:
         since = job.below[0].started_at if job.below else None
         if instance and instance.phase is Phase.FINISHING:
             return not self._state.detector.is_excused(lost, since, host)
+        if self._outwaits_cut(job, host):
+            return False
         trials = trials_of(job.recorded)
         # Waiting costs a running trial nothing, so the time that its origin takes to save does not count.
         is_from_saved = trials[-1].origin == job.record.checkpoint
         counted_from = max(job.run.on_trial_since, job.save.saved_at) if is_from_saved else inf
         return self._restoring.may_take_over(lost, since, host, counted_from, trials[0].behind)
 
+    def _outwaits_cut(self, job: Job, host: Host) -> bool:
+        """A wholly silent campus may be at work, so a trial elsewhere first redoes its unsaved work."""
+        state, saved = self._state, job.recorded.saved
+        if host.local or saved is None or any(lab.in_touch for lab in state.fleet.home_labs):
+            return False
+        since = job.run.on_trial_since
+        unsaved = since + (state.leader_offset or state.clock.wall_offset) - saved.captured_at
+        is_long = unsaved > state.tuning.cut_off_seconds + state.tuning.longest_trial_seconds
+        return is_long and not state.clock.reached(since + min(unsaved, state.tuning.oldest_save_seconds))
+
     def _run(self, job: Job, trial: Trial, host: Host, instance: InstanceReport, rival: Host | None) -> None:
         state = self._state
         self._restoring.enter(job, RunPhase.SPECULATIVE)
         is_from_saved = trial.origin == job.record.checkpoint
-        if state.is_alone:
+        only_drafts = rival is not None and host.knows_lines and self._outwaits_cut(job, host)
+        if only_drafts != job.run.only_drafts:
+            job.run.only_drafts = only_drafts
+            self._saving.begin_again(job)
+        if state.is_alone or job.run.only_drafts:
             self._saving.keep_drafts(job, trial.placement.epoch, host, instance)
         elif is_from_saved and not rival:
             lost = job.recorded.runner and state.fleet.hosts[job.recorded.runner.host]
