@@ -70,6 +70,7 @@ class Oracle:
         )  # hosts that the ledger has known to have it
         self._grants: dict[tuple[JobId, int], Placement] = {}
         self._lent: defaultdict[JobId, set[int]] = defaultdict(set)  # the first of each block of epochs
+        self._began_under: dict[Placement, object] = {}  # the runner and save, for a trial with a lent epoch
         self._named_ahead: set[Key] = set()  # as drafts, by a controller without a broker
         self._runners: set[tuple[JobId, int]] = set()
         self._answered: dict[tuple[JobId, int], int] = {}  # by epoch, since a stale runner goes on for a time
@@ -182,6 +183,7 @@ class Oracle:
                 is_lent = any(0 <= placement.epoch - first < LENT_EPOCHS for first in self._lent[job])
                 self._require(is_lent, "rule 9", f"{job} was given an epoch that no ledger has lent")
                 self._grants[job, placement.epoch] = placement
+                self._began_under[placement] = ahead.runner, ahead.checkpoint
                 self._world.note("a trial was started without a broker")
             is_once = self._grants[job, placement.epoch] == placement
             self._require(is_once, "rule 7", f"an epoch of {job} was given twice")
@@ -536,7 +538,10 @@ class Oracle:
         job, run = new.id, self.runs[placement.ticket]
         if placement not in _line(old):
             require(placement.epoch > old.last_epoch, "rule 6", f"the epoch of {job} did not rise")
-            if self._grants.setdefault((job, placement.epoch), placement) is not placement:
+            self._grants.setdefault((job, placement.epoch), placement)
+            if began_under := self._began_under.get(placement):
+                is_in_time = began_under == (old.runner, old.checkpoint)
+                require(is_in_time, "rule 6", f"a trial of {job} outlasted a save or a takeover")
                 self._world.note("the ledger took in a trial that it had not started")
         require(
             self._grants[job, placement.epoch] == placement, "rule 7", f"an epoch of {job} was given twice"

@@ -169,12 +169,12 @@ def a_controller_alone_takes_the_next_epoch(patch):
     patch(line, "next_lent_epoch", lambda record, author: record.last_epoch + 1)
 
 
-def a_line_outlasts_a_takeover(patch):
+def a_line_outlasts_a_save(patch):
     joined = line.joined
 
     def regardless(record, ahead):
-        if ahead.trial and ahead.trial.epoch > record.last_epoch and record.runner != ahead.runner:
-            return line.with_trials(replace(record, draft=None), ahead.trials)
+        if ahead.trial and ahead.trial.epoch > record.last_epoch and record.checkpoint != ahead.checkpoint:
+            return line.with_trials(record, ahead.trials)
         return joined(record, ahead)
 
     for module in (line, records, share):

@@ -14,7 +14,10 @@ from drills.chaos.users import Users
 from drills.chaos.verdict import Broken
 from tests.chaos import mutants
 from tests.chaos.scripted import Pool
-from tests.site.test_site_alone import a_cut_off_campus_loses_its_job
+from tests.site.test_site_alone import (
+    a_cut_off_campus_loses_its_job,
+    a_runner_saves_behind_its_old_controllers_back,
+)
 from tests.site.test_site_drafts import THIN
 from tests.site.test_site_trials import drafted_job
 from tidepool.broker.vault.questions import ReadInputs
@@ -176,7 +179,7 @@ def a_runner_with_a_draft_dies():
 CAUGHT = {
     mutants.a_trial_is_adopted_with_its_draft_unsaved: (a_runner_with_a_draft_dies, "P3"),
     mutants.a_controller_alone_takes_the_next_epoch: (a_cut_off_campus_loses_its_job, "rule 7"),
-    mutants.a_line_outlasts_a_takeover: (a_cut_off_campus_loses_its_job, "P2"),
+    mutants.a_line_outlasts_a_save: (a_runner_saves_behind_its_old_controllers_back, "rule 6"),
     mutants.no_epoch_check: (a_stale_runner_finishes_first, "P3"),
     mutants.every_host_is_its_own_lab: (a_job_runs_in_the_only_lab, "P1"),
     mutants.no_sync: (a_stale_runner_wakes_and_then_every_copy_rots, "P1"),

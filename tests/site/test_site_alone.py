@@ -94,6 +94,24 @@ def a_cut_off_campus_loses_its_job():
     assert pool.oracle.output(record(pool, job)) == successor.lines
 
 
+def test_a_trial_is_discarded_if_its_runner_has_been_saved_by_another_controller():
+    a_runner_saves_behind_its_old_controllers_back()
+
+
+def a_runner_saves_behind_its_old_controllers_back():
+    pool, job = on_north([*grid("north", 6, 1), *grid("south", 1, 1)])
+    runner, holders = pool.runner(job), pool.holders(job)
+    north = [each for each in pool.machines.values() if each.desktop.campus == "north"]
+    spare = next(each for each in north if each not in (runner, *holders))
+    pool.cut(["north-site", spare.node, holders[0].node])
+    pool.until(lambda: len(pool.starts(job)) == 2)
+    pool.until_saved(job)
+    pool.heal()
+    pool.until(lambda: not pool.starts(job)[1].is_executing, 60)
+    pool.finish(job)
+    assert pool.oracle.output(record(pool, job)) == pool.starts(job)[0].lines
+
+
 @pytest.mark.parametrize("is_back", [True, False])
 def test_another_campus_takes_much_unsaved_work_over_only_once_it_has_redone_it(is_back):
     pool, job, south = with_a_holder_on_south(checkpoint_every=None)
