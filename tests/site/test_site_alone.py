@@ -105,7 +105,7 @@ def a_runner_saves_behind_its_old_controllers_back():
     spare = next(each for each in north if each not in (runner, *holders))
     pool.cut(["north-site", spare.node, holders[0].node])
     pool.until(lambda: len(pool.starts(job)) == 2)
-    pool.until_saved(job)
+    pool.run(150)  # until the old controller's connection to the runner is gone for good
     pool.heal()
     pool.until(lambda: not pool.starts(job)[1].is_executing, 60)
     pool.finish(job)
