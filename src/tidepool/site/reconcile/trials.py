@@ -22,6 +22,8 @@ from tidepool.site.reconcile.restoring import Restoring
 from tidepool.site.reconcile.returns import Returns, parked_on
 from tidepool.site.state import CampusState
 
+CUT_PATIENCE = 4  # times the unsaved work. Waiting costs a trial only the delay of its output.
+
 
 class Trials:
     def __init__(self, state: CampusState, saving: Saving, restoring: Restoring, keeper: Keeper) -> None:
@@ -109,14 +111,14 @@ class Trials:
         return self._restoring.may_take_over(lost, since, host, counted_from, trials[0].behind)
 
     def _outwaits_cut(self, job: Job, host: Host) -> bool:
-        """A wholly silent campus may be at work, so a trial elsewhere first redoes its unsaved work."""
+        """A wholly silent campus may be at work. Then an adoption elsewhere undoes all that is not saved."""
         state, saved = self._state, job.recorded.saved
         if host.local or saved is None or any(lab.in_touch for lab in state.fleet.home_labs):
             return False
         since = job.run.on_trial_since
         unsaved = since + (state.leader_offset or state.clock.wall_offset) - saved.captured_at
-        is_long = unsaved > state.tuning.cut_off_seconds + state.tuning.longest_trial_seconds
-        return is_long and not state.clock.reached(since + min(unsaved, state.tuning.oldest_save_seconds))
+        patience = min(CUT_PATIENCE * unsaved, state.tuning.oldest_save_seconds)
+        return unsaved > state.tuning.cut_off_seconds and not state.clock.reached(since + patience)
 
     def _run(self, job: Job, trial: Trial, host: Host, instance: InstanceReport, rival: Host | None) -> None:
         state = self._state
