@@ -9,6 +9,7 @@ from tidepool.checkpoint.disk.version import Reader
 from tidepool.checkpoint.tables.arrays import Array, in_parallel, np
 
 MOST_THREADS = 8
+_LEAST_BATCHES, _MOST_JOINED = 64, 4
 
 
 class PageSource:
@@ -16,10 +17,15 @@ class PageSource:
 
     def __init__(self, reader: Reader, setting_aside: Callable[[], AbstractContextManager[None]]) -> None:
         self.manifest = reader.manifest
-        self.batches = reader.batches
         self.on_read: Callable[[Array, Array], object] = lambda rows, pages: None  # on the reading thread
         self._reader, self._setting_aside = reader, setting_aside
         self._is_read = np.zeros(len(self.manifest), bool)
+
+    def batches(self, rows: Array) -> list[Array]:
+        """Of many rows they are larger, since each makes its thread wait for the interpreter's lock."""
+        small = self._reader.batches(rows)
+        step = min(len(small) // _LEAST_BATCHES, _MOST_JOINED) or 1
+        return [np.concatenate(small[first : first + step]) for first in range(0, len(small), step)]
 
     def read(self, rows: Array) -> Array:
         """The non-zero pages of those rows."""

@@ -31,6 +31,7 @@ class Tuning(Struct, frozen=True, forbid_unknown_fields=True):
         5 * 3600.0
     )  # whatever disks and drafts say, so that one is done within six hours
     first_save_seconds: float = 20.0
+    stock_after_seconds: float = 5.0  # a job that has run so long has its software and data sent to a holder
     longest_interval_seconds: float = 1800.0  # unless the links demand more
     least_draft_gain: float = 0.0001  # of a job's time, which drafts must be expected to save
     new_peer_loss: float = 0.0002  # of its time, for the first copy that a neighbour needs

@@ -76,6 +76,7 @@ class _Cached:
     unpacked: int = 0  # how often
     folders: list[Unpacked] = field(default_factory=list)  # that are left of those, lent or idle
     remade: RemadeParts | None = None  # once its packed data has been dropped
+    stocked_until: float = 0.0  # it was fetched ahead for a job whose first copy may be yet to come
     stays_packed: bool = False  # as it is somebody's inputs too
     lingers_until: float = 0.0  # software outlasts its jobs' removal, as a workflow removes each step's
     unpacking: asyncio.Lock = field(default_factory=asyncio.Lock)
@@ -165,6 +166,8 @@ class Inputs:
                 lent.callback(self._take_back, cached, folders[bundle])
                 if bundle in (spec.software, spec.root) and not spec.campuses:
                     lent.callback(_let_linger, cached)
+                if order.stock_seconds and not order.record.saved:
+                    cached.stocked_until = time.monotonic() + KEEP_SECONDS
                 excess += cached.excess
             data = {name: data_in(folders[bundle].folder) for name, bundle in spec.data.items()}
             data |= {job: folders[spec.gathered[job]].folder for job in spec.job_data}
@@ -281,7 +284,8 @@ class Inputs:
         for rank, (digest, cached) in enumerate(reversed(list(self._cached.items()))):
             if cached.users:
                 continue
-            cached.mounted_by = set(filter(is_held, cached.mounted_by))
+            if time.monotonic() > cached.stocked_until:
+                cached.mounted_by = set(filter(is_held, cached.mounted_by))
             until = cached.kept_until if cached.used_by else cached.lingers_until
             is_fresh = time.monotonic() <= until and rank < MAX_BUNDLES
             size = cached.size - sum(cached.folder_bytes for _ in cached.idle[1:])
@@ -305,6 +309,7 @@ class Inputs:
         """It was removed. What no other job has used goes at the next `trim`, unless it lingers."""
         for cached in self._cached.values():
             cached.used_by.pop(job, None)
+            cached.mounted_by.discard(job)
             if job in cached.partial.makers:
                 cached.used_by.clear()
                 cached.mounted_by.clear()

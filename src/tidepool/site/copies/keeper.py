@@ -10,6 +10,7 @@ from tidepool.site.copies.spares import Spares
 from tidepool.site.copies.surplus import Surplus
 from tidepool.site.fleet import Host
 from tidepool.site.job import Job, RunPhase
+from tidepool.site.links.prefetch import worth_stocking
 from tidepool.site.links.transfers import Shipment, Transfers
 from tidepool.site.placement.disk import disk_that_no_host_lends
 from tidepool.site.placement.holders import HolderPlacement
@@ -50,6 +51,8 @@ class Keeper:
             self._holders.choose(job, runner)
             self._naming.name_holders(job, saved, found, runner)
         is_steady = job.run.phase is RunPhase.RUNNING and not job.save.capture
+        if is_steady and runner and not saved and worth_stocking(job):
+            self._holders.choose_first(job, runner)
         self._spares.choose(job, runner if is_steady else None)
         self.close_gap(job, runner, self.replicas.to_refresh(job) if is_steady else None)
 

@@ -1,4 +1,4 @@
-"""Has a job's holders fetch its software, image and data from its runner, so that no restore waits."""
+"""Has a job's likely next runners fetch its software, image and data, so that no restore waits."""
 
 from dataclasses import dataclass
 from functools import partial
@@ -19,6 +19,10 @@ from tidepool.site.job import Job
 from tidepool.site.links.inputs import Inputs
 from tidepool.site.services.reach import Way
 from tidepool.site.state import CampusState
+
+
+def worth_stocking(job: Job) -> list[Bundle]:
+    return [each for each in job.spec.mounted if each.size >= UNGRANTED_RATE]
 
 
 @dataclass
@@ -49,6 +53,8 @@ class Prefetch:
             if runner and job.spec.mounted and not self._is_resting(job):
                 self._begin(job, runner)
         elif not (delivery.runner.in_touch and delivery.holder.in_touch):
+            if delivery.give_up_at is not None:  # or a restore there would wait behind it, for a silent host
+                self._state.order(delivery.holder, Abort(job.id, STOCKING))
             self.forget(job)
         elif delivery.flow.is_outdated:
             self._state.order(delivery.holder, Abort(job.id, STOCKING))
@@ -89,10 +95,9 @@ class Prefetch:
         return epoch == job.record.epoch and self._state.clock.now < until
 
     def _begin(self, job: Job, runner: Host) -> None:
-        saved, large = job.record.saved, [each for each in job.spec.mounted if each.size >= UNGRANTED_RATE]
-        if not (saved and large and runner.local):
+        if not ((large := worth_stocking(job)) and runner.local):
             return
-        for holder in self._state.holders(job, saved.checkpoint):
+        for holder in self._next_runners(job):
             could_resume = holder is not runner and job.could_run_on(holder)
             lacking = [each for each in large if not self._inputs.has(holder, each.digest)]
             if holder.local and could_resume and lacking and runner.in_touch:
@@ -107,6 +112,13 @@ class Prefetch:
                     job.record.epoch, runner, holder, lacking, flow, way, reach.rendezvous(way)
                 )
                 return
+
+    def _next_runners(self, job: Job) -> list[Host]:
+        """The likeliest first. A lost job goes on from its draft if it can."""
+        state, saved, draft = self._state, job.record.checkpoint, job.record.draft
+        if saved is None:
+            return [host for host in job.save.holders[:1] if host.takes_more]
+        return [*(state.sources(job, draft) if draft else ()), *state.holders(job, saved)]
 
     def _order_if_granted(self, job: Job, delivery: _Delivery) -> None:
         state, runner, rate = self._state, delivery.runner, delivery.flow.rate
