@@ -23,6 +23,7 @@ T = TypeVar("T")
 FOLDERS = ("attributes", "host", "memory")
 Pieces: TypeAlias = Sequence[tuple[int, bytes]]  # of a file, each with its offset, in order
 Take: TypeAlias = Callable[[Spans, Array], object]  # some runs of a file, and their bytes end to end
+_TAKEN_BYTES = 2**20  # at a time
 _GAP_BYTES = 16 * 2**20  # runs that are closer than this are read together
 
 
@@ -62,9 +63,16 @@ class VirtualFiles(ABC):
     def deliver(self, name: str, wanted: Spans, take: Take) -> None:
         """Hands over what is not zeros among those bytes, and maybe more, on any threads, in any order."""
         clusters = np.cumsum(np.append(False, wanted[1:, 0] - wanted[:-1, 1] > _GAP_BYTES)[: len(wanted)])
+        runs, content = list[tuple[int, int]](), bytearray()
         for first, last in equal_runs(clusters):
-            for offset, content in self.runs(name, max(int(wanted[first, 0]), 0), int(wanted[last - 1, 1])):
-                take(np.array([[offset, offset + len(content)]]), np.frombuffer(content, np.uint8))
+            for offset, run in self.runs(name, max(int(wanted[first, 0]), 0), int(wanted[last - 1, 1])):
+                runs.append((offset, offset + len(run)))
+                content += run
+                if len(content) >= _TAKEN_BYTES:
+                    take(np.array(runs), np.frombuffer(content, np.uint8))
+                    runs, content = [], bytearray()
+        if runs:
+            take(np.array(runs), np.frombuffer(content, np.uint8))
 
     def decode(self, name: str, kind: type[T], most_bytes: int) -> T:
         """Reads a file that is msgpack."""

@@ -3,9 +3,11 @@
 from __future__ import annotations
 
 import socket
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager, nullcontext
 from functools import cached_property, partial
 from pathlib import Path
+from threading import Lock
 
 from tidepool.checkpoint.tables.arrays import PAGE, Array, equal_runs, np
 from tidepool.checkpoint.tables.spans import Spans, overlaps, union
@@ -17,16 +19,20 @@ from tidepool.drivers.snapshot.memory.peer import Peer
 from tidepool.drivers.snapshot.memory.wire import MAPPING, STEP, Kind, Request, Server, Step
 
 _BUFFER_BYTES = 2**17
+_MANY_PAGES = (
+    1024  # of fewer, several threads lose more by handing over the interpreter's lock than they gain
+)
 
 
 class _Reply:
     """Steps that fill some areas, which are in pages. What lies in none of them is left out."""
 
-    def __init__(self, line: socket.socket, areas: Spans, virtual_files: VirtualFiles) -> None:
+    def __init__(self, line: socket.socket, areas: Spans, virtual_files: VirtualFiles, turn: Lock) -> None:
+        """The caller has the `turn`, which is given up for whatever takes long."""
         if np.diff(areas // FAMILY_PAGES).any():
             raise malformed("a mapping is too long")
         self._line, self._areas, self._virtual_files = line, areas, virtual_files
-        self._pending = bytearray()
+        self._turn, self._pending = turn, bytearray()
         self._addresses: Array | None = None  # of the areas, while the process waits for us to write
         self._is_huge = False
 
@@ -51,13 +57,15 @@ class _Reply:
             return
         targets = self._open(is_huge)[at] + (spans[:, 0] - self._areas[at, 0]) * PAGE
         pages, peer = spans - spans[0, 0] // FAMILY_PAGES * FAMILY_PAGES, Peer(self._line)
+        is_long = (spans[:, 1] - spans[:, 0]).sum() >= _MANY_PAGES
         for window in sorted(set(windows)):
             if not 0 <= window < FAMILY_PAGES // WINDOW_PAGES:
                 raise malformed("a process has pages at no address")
             wanted = (pages - window * WINDOW_PAGES) * PAGE
-            self._virtual_files.deliver(
-                file_name(name, window), wanted, partial(_write, peer, wanted, targets)
-            )
+            with self._others_served() if is_long else nullcontext():
+                self._virtual_files.deliver(
+                    file_name(name, window), wanted, partial(_write, peer, wanted, targets)
+                )
 
     def end(self) -> None:
         if self._is_huge:
@@ -67,13 +75,21 @@ class _Reply:
     def _open(self, is_huge: bool) -> Array:
         """Returns once the process has carried out all earlier steps."""
         if self._addresses is None or self._pending or is_huge != self._is_huge:
-            self._line.sendall(self._pending + STEP.pack(Step.OPEN, 0, 0, is_huge))
-            self._pending.clear()
-            with self._line.makefile("rb") as stream:
+            with self._others_served(), self._line.makefile("rb") as stream:
+                self._line.sendall(self._pending + STEP.pack(Step.OPEN, 0, 0, is_huge))
+                self._pending.clear()
                 if len(answer := stream.read(8 * len(self._areas))) < 8 * len(self._areas):
                     raise ConnectionError("the engine hung up")
             self._addresses, self._is_huge = np.frombuffer(answer, "<i8"), is_huge
         return self._addresses
+
+    @contextmanager
+    def _others_served(self) -> Iterator[None]:
+        self._turn.release()
+        try:
+            yield
+        finally:
+            self._turn.acquire()
 
 
 def _write(peer: Peer, wanted: Spans, targets: Array, runs: Spans, content: Array) -> None:
@@ -89,6 +105,7 @@ class Filler(Server):
     def __init__(self, image: Path, virtual_files: VirtualFiles) -> None:
         self._virtual_files = virtual_files
         self._inheritance: Inheritance | None = None
+        self._turn = Lock()
         super().__init__(image)
 
     def close(self) -> None:
@@ -107,17 +124,17 @@ class Filler(Server):
         return union(map(decode, {process.inheriting for process in self._index.processes.values()}))
 
     def _serve(self, request: Request, line: socket.socket) -> None:
-        if request.kind is Kind.COMMON:
-            self._send_common(request.number, line)
-        elif request.kind is Kind.FORK and self._inheritance:
-            branch = [_name_of(pid) for pid in np.frombuffer(request.rest, np.int64).tolist()]
-            self._send_change(self._inheritance.fork(_name_of(request.number), branch), line)
-        elif request.name in self._index.processes:
-            self._send_process(request.name, line)
-        elif request.name in self._index.objects:
-            self._send_object(request.name, line)
-        else:
+        with self._turn:
+            if request.kind is Kind.COMMON:
+                return self._send_common(request.number, line)
+            if request.kind is Kind.FORK and self._inheritance:
+                branch = [_name_of(pid) for pid in np.frombuffer(request.rest, np.int64).tolist()]
+                return self._send_change(self._inheritance.fork(_name_of(request.number), branch), line)
+            if request.name in self._index.processes:
+                return self._send_process(request.name, line)
+        if request.name not in self._index.objects:
             raise malformed(f"it lacks the memory of {request.name}")
+        return self._send_object(request.name, line)
 
     def _send_common(self, first: int, line: socket.socket) -> None:
         """Each area that is not plain is mapped as some process's mapping at its start is."""
@@ -127,12 +144,12 @@ class Filler(Server):
             models[is_its] = int(name.rpartition("-")[2])
         if len(starts):
             self._inheritance = Inheritance(self._index.processes, _name_of(first))
-        reply = _Reply(line, self._common, self._virtual_files)
+        reply = _Reply(line, self._common, self._virtual_files, self._turn)
         reply.begin(models.tolist())
         reply.end()
 
     def _send_change(self, change: Change, line: socket.socket) -> None:
-        reply = _Reply(line, self._common, self._virtual_files)
+        reply = _Reply(line, self._common, self._virtual_files, self._turn)
         reply.steps(Step.DROP, change.dropped)
         for lender, places in change.written.items():
             reply.steps(Step.ZERO, places[places[:, 0] >= FAMILY_PAGES])
@@ -146,14 +163,17 @@ class Filler(Server):
         change = self._inheritance.settle(name) if self._inheritance else Change(mappings[:0], {})
         areas = np.searchsorted(self._common[:, 0], inheriting[:, 0], side="right")
         area_at = dict(zip((inheriting[:, 0] % FAMILY_PAGES).tolist(), areas.tolist(), strict=True))
-        reply = _Reply(line, mappings, self._virtual_files)
+        reply = _Reply(line, mappings, self._virtual_files, self._turn)
         reply.begin(area_at.get(start, 0) for start in mappings[:, 0].tolist())
-        # Its other mappings are new, so they have nothing to drop, and a locked one would refuse.
-        unused = union([self._common], without=inheriting)
-        reply.steps(Step.DROP, _pages_at(union([change.dropped], without=unused)))
-        shared = _pages_at(union(map(decode, (process.lent, *process.borrowed.values()))))
-        reply.steps(Step.ZERO, union([decode(process.over_files)], without=shared))
-        own = union([mappings], without=shared)
+        if len(change.dropped):
+            # Its other mappings are new, so they have nothing to drop, and a locked one would refuse.
+            unused = union([self._common], without=inheriting)
+            reply.steps(Step.DROP, _pages_at(union([change.dropped], without=unused)))
+        own, over_files = mappings, decode(process.over_files)
+        if process.lent or process.borrowed:
+            shared = _pages_at(union(map(decode, (process.lent, *process.borrowed.values()))))
+            own, over_files = union([own], without=shared), union([over_files], without=shared)
+        reply.steps(Step.ZERO, over_files)
         if process.huge and not self._virtual_files.is_hollow:
             huge = decode(process.huge)
             reply.write(name, process.windows, overlaps(own, huge)[0], is_huge=True)
