@@ -383,13 +383,17 @@ static int pages_map_new(int pid, struct vma_area *vma, char *at, uint64_t size)
 /* Its `flags` are 0 if it is plain, or else a process that has such a mapping at its start. */
 static int pages_map_common(struct pages_mapping *area, char **at)
 {
-	uint64_t size = area->end - area->start;
+	uint64_t size = area->end - area->start, slack = size < PAGES_HUGE ? 0 : PAGES_HUGE;
 	struct pstree_item *model;
 	struct vma_area *vma;
 
-	*at = mmap(NULL, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
-	if (*at == MAP_FAILED || !area->flags)
-		return -(*at == MAP_FAILED);
+	/* It lies as it will among huge pages, so that each heir moves whole page tables, and not every entry. */
+	*at = mmap(NULL, size + slack, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+	if (*at == MAP_FAILED)
+		return -1;
+	*at += slack ? (area->start - (uint64_t)*at) % slack : 0;
+	if (!area->flags)
+		return 0;
 	if ((model = pstree_item_by_virt(area->flags)))
 		list_for_each_entry(vma, &rsti(model)->vmas.h, list)
 			if (vma->e->start == area->start && vma_area_is_private(vma, kdat.task_size))

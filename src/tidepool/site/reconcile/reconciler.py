@@ -35,7 +35,9 @@ class Reconciler:
         self._results = Results(state)
         self._keeper = keeper = Keeper(state, transfers, pacer)
         self.replicas = keeper.replicas
-        self._candidates = Candidates(state, RunnerPlacement(state, inputs), transfers, inputs, keeper.gap)
+        self._candidates = Candidates(
+            state, RunnerPlacement(state, inputs.has), transfers, inputs, keeper.gap
+        )
         self._restoring = Restoring(state, self._candidates, self.queue)
         self._saving = saving = Saving(state, pacer, keeper)
         self._running = Running(state, saving, self._candidates, self._restoring, keeper, self._results)
