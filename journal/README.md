@@ -70,6 +70,7 @@ These are records of their time. [The manual](../README.md#the-manual) describes
 | | [controller](controller.md) | The controller's states and services |
 | | [plan-of-copies](plan-of-copies.md) | One plan of wanted copies, one table of a save's transitions, and only today's hosts |
 | | [one-queue](one-queue.md), [power-offs](power-offs.md), [rules](rules.md) | Full pools, replicas, correlated losses, and what each scheduling rule gains |
+| | [restoring-in-one-read](restoring-in-one-read.md) | Filling a job on several threads before its claim, and fetching its data ahead |
 | | [memory-in-snapshots](memory-in-snapshots.md), [snapshots-against-files](snapshots-against-files.md) | A job's memory as page deltas, and what that costs against saving itself |
 | | [placing-snapshots](placing-snapshots.md), [snapshots-under-faults](snapshots-under-faults.md) | Where a job runs and is held, when it can resume only on like hosts |
 | | [health](health.md) | Telling a broken host or lab from a broken job |
