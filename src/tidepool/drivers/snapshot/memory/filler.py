@@ -18,7 +18,7 @@ from tidepool.drivers.snapshot.memory.inheritance import Change, Inheritance
 from tidepool.drivers.snapshot.memory.peer import Peer
 from tidepool.drivers.snapshot.memory.wire import MAPPING, STEP, Kind, Request, Server, Step
 
-_BUFFER_BYTES = 2**17
+_FEW_RUNS = 16  # more are joined, to spare calls
 _MANY_PAGES = (
     1024  # of fewer, several threads lose more by handing over the interpreter's lock than they gain
 )
@@ -186,18 +186,22 @@ class Filler(Server):
 
     def _send_object(self, name: str, line: socket.socket) -> None:
         """It may be a file, so its content goes down the line."""
-        found = self._index.objects[name]
-        pending = bytearray((1).to_bytes(8, "little") + MAPPING.pack(0, found.size, 0))
+        found, sending = self._index.objects[name], Lock()
+
+        def send(runs: Spans, content: Array) -> None:
+            pieces, at = list[bytes | memoryview](), 0
+            for start, stop in runs.tolist():
+                if (length := min(stop, found.size) - start) > 0:
+                    pieces += STEP.pack(Step.DATA, 0, start, length), content.data[at : at + length]
+                at += stop - start
+            with sending:
+                for piece in pieces if len(runs) < _FEW_RUNS else [b"".join(pieces)]:
+                    line.sendall(piece)
+
+        line.sendall((1).to_bytes(8, "little") + MAPPING.pack(0, found.size, 0))
         for part in range(found.parts):
-            for start, content in self._virtual_files.runs(file_name(name, part), 0, found.size):
-                pending += STEP.pack(Step.DATA, 0, start, len(content))
-                if len(pending) + len(content) < _BUFFER_BYTES:
-                    pending += content
-                else:
-                    line.sendall(pending)
-                    line.sendall(content)
-                    pending.clear()
-        line.sendall(pending + STEP.pack(Step.END, 0, 0, 0))
+            self._virtual_files.deliver(file_name(name, part), np.array([[0, found.size]]), send)
+        line.sendall(STEP.pack(Step.END, 0, 0, 0))
 
 
 def _name_of(pid: int) -> str:
