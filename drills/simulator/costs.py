@@ -46,9 +46,9 @@ class Costs(Struct, frozen=True, forbid_unknown_fields=True):
 
     # A restore
     start_floor: float = 0.08
-    restore_per_gb: float = 1.2
+    restore_per_gb: float = 1.5
     restore_seconds_per_gb: float = 1.0  # from the page cache, with its fingerprints
-    snapshot_restore_seconds_per_gb: float = 2.9  # likewise, until the job computes
+    snapshot_restore_seconds_per_gb: float = 1.0  # likewise, until the job computes, on four cores
     agent_start: float = 1.0
 
     # Who pays for the agent's CPU
