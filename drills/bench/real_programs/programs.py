@@ -17,7 +17,7 @@ from tidepool.engine import source
 JOBS = Path(__file__).with_name("jobs")
 CACHE = source.cache().with_name("real-programs")
 VARIABLES = {"OMP_NUM_THREADS": "1", "OPENBLAS_NUM_THREADS": "1", "MKL_NUM_THREADS": "1"}
-OUTSIDE = VARIABLES | {"PATH": "/usr/bin:/bin"}
+OUTSIDE = VARIABLES | {"PATH": "/usr/bin:/bin", "LANG": "C.UTF-8"}  # as in a job. A locale slows each start.
 NUMPY = "numpy==2.4.6"
 PIP = ("/usr/bin/python3", "-m", "pip")  # of the Python that jobs see
 

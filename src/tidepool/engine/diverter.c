@@ -16,7 +16,7 @@ enum { RESTART = -512, ALWAYS_RESTART = -513 }; /* results that the kernel acts 
 enum { TRAPPED = 4, STOPPED, LAST_SIGNAL = 64, AT_CALL = 0x85 };
 enum { HELD = 1, SERVED = 2, AFTER_A_CALL_OFF = 4, RESTORED = 0x7d1e }; /* also in traps.py */
 enum { RECEIVE = 0xc0502100, SEND = 0xc0182101, WAKE_ON_ONE_CPU = 0x40082104 };
-enum { FIRST_WAY_IN = 16, JUMP = 0xe9, ALL_SAMPLED = 64, ONE_SAMPLED_IN = 128 };
+enum { FIRST_WAY_IN = 16, JUMP = 0xe9, FIRST_SAMPLED = 16, ONE_SAMPLED_IN = 128 };
 
 static long listener, shim_size;
 static const char *shim;
@@ -149,9 +149,20 @@ static int is_trapped(void) {
     return call->data.arch == AUDIT_ARCH_X86_64 && !(call->data.nr == __NR_rt_sigaction && call->data.args[0] == RESTORED);
 }
 
+/* Python counts the places at which programs start, to list them. */
+static int is_sampled(void) {
+    static uint8_t counts[1024];
+    uint64_t hash = caller->site % PAGE;
+    for (long i = 0; i < COUNT(caller->before); i++) hash = mix(hash + caller->before[i]);
+    uint8_t *count = &counts[hash % COUNT(counts)];
+    if (++*count == FIRST_SAMPLED + ONE_SAMPLED_IN) *count = FIRST_SAMPLED;
+    return *count <= FIRST_SAMPLED;
+}
+
 /* Waits for something that Python must hear of. A program that lacks the shim has set no handler, or it would have it. */
 EXPORT int receive(int tells_all) {
-    static uint64_t last, starts;
+    static uint64_t last;
+    static long beside; /* the thread that was last woken on our core, and so may have run before we could wait */
     for (;;) {
         was_queued = SYS(poll, (&(struct pollfd){listener, POLLIN}), 1, 0) > 0;
         long error = SYS(ioctl, listener, RECEIVE, memset(call, 0, sizeof *call));
@@ -159,13 +170,14 @@ EXPORT int receive(int tells_all) {
         if (error) return AFTER_A_CALL_OFF;
         int news = last && call->id != last + 1 ? AFTER_A_CALL_OFF : 0;
         last = call->id, caller->site = 0;
+        was_queued &= call->pid != beside, beside = was_queued ? 0 : call->pid;
         if (!is_trapped()) return news | HELD;
         if (call->data.nr == __NR_rt_sigaction && call->data.args[0] == CODE) {
             if (!has_shim(call->pid)) give_shim(call->pid);
             respond(0);
         } else if (has_shim(call->pid) || !lead_in()) {
             return news | HELD;
-        } else if (++starts < ALL_SAMPLED || starts % ONE_SAMPLED_IN == 0) {
+        } else if (is_sampled()) {
             news |= SERVED;
         }
         if (news || tells_all) return news;

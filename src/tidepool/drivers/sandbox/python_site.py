@@ -16,14 +16,14 @@ if sys.version_info[0] > 2:  # noqa: UP036
     if _packages not in sys.path:
         sys.path.append(_packages)
 
-    from importlib.machinery import PathFinder
+    # These are loaded already. Importing them by their public names made Python's start half as long again.
+    from _frozen_importlib import module_from_spec
+    from _frozen_importlib_external import PathFinder
 
     _here = os.path.dirname(__file__)
     _later = sys.path[sys.path.index(_here) + 1 :]
     _later = [each for each in _later if each != _here and not each.startswith("/run/tidepool/")]
     _spec = PathFinder.find_spec(__name__, _later)
     if _spec and _spec.loader:
-        from importlib.util import module_from_spec
-
         _module = sys.modules[__name__] = module_from_spec(_spec)
         _spec.loader.exec_module(_module)

@@ -80,7 +80,7 @@ static __attribute__((noinline)) long settle_and_make(struct call *call) {
     int is_new = !STATE->has_table;
     if (is_new && map_table(TABLE_PATH)) return -ENOMEM;
     STATE->has_table = 1;
-    if (is_new) divert_raw_clock();
+    if (is_new) divert_raw_clock(first_vdso);
     rewrite_sites(call, is_new);
     return make(call);
 }
@@ -102,6 +102,8 @@ static long with_room(struct call *call, long (*work)(struct call *)) {
 }
 
 long on_site(struct call *call) {
+    const int is_stat = call->number == __NR_newfstatat || (call->number >= __NR_stat && call->number <= __NR_lstat);
+    if (is_stat && !(STATE->has_own_filter | STATE->has_small_stacks)) return stat_call(call);
     /* A program's own filter must judge the call first, and what that allows is trapped. */
     if (is_ours(call) && !STATE->has_own_filter) return with_room(call, make);
     call->next -= 2; /* the program's own instruction makes it, where unwinders and cancellation expect it */
@@ -121,6 +123,6 @@ long on_restore(struct call *call) {
     long error = map_table(TABLE_PATH);
     STATE->has_table = !error;
     wrap_handlers();
-    if (!error) divert_raw_clock();
+    if (!error) divert_raw_clock(find_vdso);
     return error;
 }

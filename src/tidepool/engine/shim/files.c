@@ -13,11 +13,19 @@ static int64_t device_of(const struct statx *status) {
     return (minor & 0xff) | status->stx_dev_major << 8 | (minor & ~0xff) << 12;
 }
 
+static __attribute__((noinline)) void show_new_file(const struct call *call, struct stat *status) {
+    long folder = AT_FDCWD, path = call->a, flags = call->number == __NR_lstat ? AT_SYMLINK_NOFOLLOW : 0;
+    if (call->number == __NR_newfstatat) folder = call->a, path = call->b, flags = call->d;
+    if (call->number == __NR_fstat) folder = call->a, path = (long)"", flags = AT_EMPTY_PATH;
+    struct mount *mount = find_mount(status->st_dev, folder, (char *)path, flags);
+    if (mount) status->st_ino = new_inode(mount, status->st_ino), status->st_dev = mount->shown_device;
+}
+
 long stat_call(const struct call *call) {
-    long number = call->number;
-    struct stat *status = (void *)(number == __NR_newfstatat ? call->c : call->b);
+    struct stat *status = (void *)(call->number == __NR_newfstatat ? call->c : call->b);
     UNTIL_UNDISTURBED {
-        long error = as_asked(call);
+        /* Not by `as_asked`: each return after a system call is mispredicted. */
+        long error = sys6(call->number, call->a, call->b, call->c, call->d, 0, 0);
         if (error) return error;
         struct entry *entry = find_file(status->st_dev, status->st_ino);
         if (entry) {
@@ -31,11 +39,7 @@ long stat_call(const struct call *call) {
                 if (is_folder(status->st_mode)) status->st_size = shown->size, status->st_nlink = shown->links;
             }
         } else {
-            struct mount *mount =
-                number == __NR_newfstatat ? find_mount(status->st_dev, call->a, (char *)call->b, call->d)
-                : number == __NR_fstat    ? find_mount(status->st_dev, call->a, "", AT_EMPTY_PATH)
-                : find_mount(status->st_dev, AT_FDCWD, (char *)call->a, number == __NR_lstat ? AT_SYMLINK_NOFOLLOW : 0);
-            if (mount) status->st_ino = shown_inode(mount, status->st_ino), status->st_dev = mount->shown_device;
+            show_new_file(call, status);
         }
         BARRIER();
     }
@@ -69,7 +73,7 @@ long shown_statx(long folder, const char *path, long flags, long mask, struct st
                 if (is_folder(status->stx_mode)) status->stx_size = shown->size, status->stx_nlink = shown->links;
             }
         } else if ((mount = find_mount(device, folder, path, flags))) {
-            device = mount->shown_device, status->stx_ino = shown_inode(mount, status->stx_ino);
+            device = mount->shown_device, status->stx_ino = new_inode(mount, status->stx_ino);
         }
         status->stx_dev_major = device >> 8 & 0xfff, status->stx_dev_minor = (device & 0xff) | (device >> 12 & ~0xff);
         show_mount_id(status);

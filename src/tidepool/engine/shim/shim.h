@@ -41,7 +41,10 @@ struct entry {
 struct mount { int64_t id, device, shown_id, shown_device, inode_offset; };
 struct spent { int64_t total, user, system; }; /* nanoseconds to add */
 struct task { int64_t id, parent, start, shown_start; struct spent process, thread, children; };
-struct table { int64_t restores, size, ticks, mounts, mount_count, tasks, task_count, entries, slots, slot_count, raw, allowance; };
+struct table { /* It may grow at its end, since no shim meets an earlier release's table. */
+    int64_t restores, size, ticks, mounts, mount_count, tasks, task_count, entries, slots, slot_count, raw, allowance;
+    int64_t devices, device_count, sieve, sieve_count;
+};
 struct place { uint32_t offset; uint16_t file, number; uint8_t before[24]; }; /* of a `syscall`. They follow the table. */
 
 /* Each process's own. */

@@ -153,7 +153,8 @@ long sigaction_call(const struct call *call) {
     struct action wanted, *old = (void *)call->c;
     long its_own = STATE->handlers[HANDLERS + ((call->a - 1) & (SIGNALS - 1))];
     if (call->b) {
-        if (SYS(rt_sigaction, 0, call->b, 0, 8) == -EFAULT) return -EFAULT;
+        const int is_beside_frame = (uint64_t)(call->b - ((long)call & -PAGE)) <= PAGE - sizeof wanted; /* so it can be read */
+        if (!is_beside_frame && SYS(rt_sigaction, 0, call->b, 0, 8) == -EFAULT) return -EFAULT;
         wanted = *(struct action *)call->b;
         if (call->d == 8) wrap(call->a, &wanted);
     }

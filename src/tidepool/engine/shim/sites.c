@@ -11,8 +11,19 @@
 
 static int moves_register(const uint8_t *at) { return (at[0] & 0xfa) == 0x48 && at[1] == 0x89 && at[2] >= 0xc0; }
 
+/* The size of an instruction that compilers put between a call's number and the call, and that runs the same in a stub. */
+static long size_of_move(const uint8_t *at) {
+    if (moves_register(at)) return 3;
+    if ((*at & 0xf8) == 0xb8) return 5;
+    if (*at == 0x31 && at[1] > 0xc0 && at[1] & 7) return 2;             /* xor, into any register but eax */
+    if (*at == 0x41 && (at[1] & 0xf8) == 0xb8) return 6;                /* a number into r8d to r15d */
+    if (is_same(at, "\x48\x89\x1b", 3)) return 3;                       /* the loader fills in a thread's block at rbx */
+    if (is_same(at, "\x48\x89\x5b", 3)) return 4;
+    return is_same(at, "\x0f\x29\x44\x24", 4) ? 5 : 0;                  /* xmm0 onto the stack */
+}
+
 static int only_moves(const uint8_t *at, const uint8_t *end) {
-    while (at < end && (moves_register(at) || (*at & 0xf8) == 0xb8)) at += moves_register(at) ? 3 : 5;
+    for (long size; at < end && (size = size_of_move(at));) at += size;
     return at == end;
 }
 
@@ -43,7 +54,7 @@ static uint8_t *page_near(uint8_t *site) {
     const long access = PROT_READ | PROT_WRITE | PROT_EXEC;
     /* Where the kernel would put it is near libraries. Otherwise below the program, out of the heap's way. */
     long below = (long)site < 2 << 20 ? 2 << 20 : (long)site; /* a restore may put the vDSO at the very bottom */
-    for (long distance = 0; distance < REACH && distance < below; distance = distance ? 2 * distance : 1 << 20) {
+    for (long distance = below < REACH ? 1 << 20 : 0; distance < REACH && distance < below; distance = distance ? 2 * distance : 1 << 20) {
         long page = SYS(mmap, distance ? (below - distance) & -PAGE : 0, PAGE, access, MAP_PRIVATE | MAP_ANONYMOUS, -1);
         if (page < 0) break;
         if (is_near((uint8_t *)page, site)) return (uint8_t *)page;
@@ -175,9 +186,12 @@ static void rewrite_site(struct call *call) {
     if (open_pages(pages, &mask)) divert((struct site){site, call->next, call->number}), close_pages(pages, &mask);
 }
 
+static int matches(const struct place *place, uint8_t *site) {
+    return is_same(site, "\x0f\x05", 2) && is_same(site - MOST_MOVED, place->before, MOST_MOVED);
+}
+
 static int is_at(const struct place *place, uint8_t *site) {
-    return !((place->offset ^ (long)site) % PAGE) && is_readable(site) && is_same(site, "\x0f\x05", 2) &&
-           is_same(site - MOST_MOVED, place->before, MOST_MOVED);
+    return !((place->offset ^ (long)site) % PAGE) && is_readable(site) && matches(place, site);
 }
 
 /* Those at which process 1 has often trapped the job's programs. */
@@ -198,7 +212,7 @@ static void rewrite_new_code(uint8_t *base, long file, struct pages within) {
     if (pages.start >= pages.end || !open_pages(pages, &mask)) return;
     EACH_PLACE {
         uint8_t *site = base + place.offset;
-        if (place.file == file && site - MOST_MOVED >= pages.start && site < pages.end && is_at(&place, site))
+        if (place.file == file && site - MOST_MOVED >= pages.start && site < pages.end && matches(&place, site))
             divert((struct site){site, site + 2, place.number});
     }
     close_pages(pages, &mask);
@@ -218,8 +232,10 @@ static int is_from_loader(const struct call *call) {
 long map_library(const struct call *call) {
     uint8_t *at = (uint8_t *)as_asked(call);
     struct stat status;
-    if ((long)at >= 0 && call->c == (PROT_READ | PROT_EXEC) && is_from_loader(call) && !SYS(fstat, call->e, &status))
-        rewrite_new_code(at - call->f, status.st_ino % 0xffff + 1, (struct pages){at, at + call->b});
+    if ((long)at < 0 || call->c != (PROT_READ | PROT_EXEC) || SYS(fstat, call->e, &status)) return (long)at;
+    long file = status.st_ino % 0xffff + 1, is_listed = 0;
+    EACH_PLACE is_listed |= place.file == file;
+    if (is_listed && is_from_loader(call)) rewrite_new_code(at - call->f, file, (struct pages){at, at + call->b});
     return (long)at;
 }
 

@@ -49,7 +49,13 @@ static uint64_t slot(enum index index, uint64_t hash) {
 
 #define PROBE(index, start) for (uint64_t hash = start, n; (n = *(uint32_t *)in_table(slot(index, hash))); hash++)
 
-struct entry *find_file(int64_t device, int64_t inode) {
+/* A Bloom filter of both kinds of number, near the table's start. Each other part that a new program reads costs it a fault. */
+static inline uint64_t sieve_word(uint64_t hash) { return TABLE->sieve + 8 * (hash >> 32 & (TABLE->sieve_count - 1)); }
+static inline uint64_t sieve_bits(uint64_t hash) { return 1UL << (hash & 63) | 1UL << (hash >> 6 & 63) | 1UL << (hash >> 12 & 63); }
+static inline int is_absent(uint64_t hash) { return !!(sieve_bits(hash) & ~*(uint64_t *)in_table(sieve_word(hash))); }
+
+static __attribute__((flatten, noinline)) struct entry *find_file(int64_t device, int64_t inode) {
+    if (is_absent(hash_file(device, inode))) return NULL;
     PROBE(BY_REAL, hash_file(device, inode)) {
         struct entry *entry = ROW(entry, entries, n - 1);
         if (entry->inode == inode && entry->device == device) return entry;
@@ -58,6 +64,7 @@ struct entry *find_file(int64_t device, int64_t inode) {
 }
 
 static int is_taken(int64_t device, int64_t inode) {
+    if (is_absent(hash_file(device, inode))) return 0;
     PROBE(BY_SHOWN, hash_file(device, inode)) {
         struct entry *entry = ROW(entry, entries, n - 1);
         if (entry->shown.inode == inode && entry->shown.device == device) return 1;
@@ -74,6 +81,7 @@ int has_name(uint32_t first, uint32_t count, const char *name) {
 }
 
 static void insert(char *table, enum index index, uint64_t hash, uint32_t number) {
+    if (index != BY_NAME) *(uint64_t *)(table + sieve_word(hash)) |= sieve_bits(hash);
     while (*(uint32_t *)(table + slot(index, hash))) hash++;
     *(uint32_t *)(table + slot(index, hash)) = number + 1;
     BARRIER();
@@ -101,24 +109,25 @@ static __attribute__((noinline)) int64_t mount_id(long folder, const char *path,
 }
 
 /* The file is asked for its mount only where one device here stands for several of the first host's. */
-struct mount *find_mount(int64_t device, long folder, const char *path, long flags) {
-    struct mount *first = NULL;
-    int64_t id = 0;
-    for (long i = 0; i < TABLE->mount_count; i++) {
-        struct mount *mount = ROW(mount, mounts, i);
+static struct mount *find_mount(int64_t device, long folder, const char *path, long flags) {
+    for (long i = 0; i < TABLE->device_count; i++) {
+        struct mount *mount = ROW(mount, devices, i);
         if (mount->device != device) continue;
-        if (!first) first = mount;
-        if (mount->shown_device == first->shown_device) continue;
-        if (!id) id = mount_id(folder, path, flags);
-        if (mount->id == id) return mount;
+        /* The others of that device follow it. */
+        for (int64_t id = 0; ++i < TABLE->device_count && ROW(mount, devices, i)->device == device;)
+            if (ROW(mount, devices, i)->id == (id = id ?: mount_id(folder, path, flags))) return ROW(mount, devices, i);
+        return mount;
     }
-    return first;
+    return NULL;
 }
 
 /* A file that the snapshot did not know shows its own number, unless one that it knew has that. */
-int64_t shown_inode(const struct mount *mount, int64_t inode) {
-    struct entry *entry = find_file(mount->device, inode);
-    if (entry) return entry->shown.inode;
+static int64_t new_inode(const struct mount *mount, int64_t inode) {
     for (inode += mount->inode_offset; is_taken(mount->shown_device, inode);) inode += 1L << 40;
     return inode;
+}
+
+int64_t shown_inode(const struct mount *mount, int64_t inode) {
+    struct entry *entry = find_file(mount->device, inode);
+    return entry ? entry->shown.inode : new_inode(mount, inode);
 }

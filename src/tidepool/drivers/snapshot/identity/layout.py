@@ -29,6 +29,6 @@ KEY, FOLDER_KEY, POSITION, NEXT, LISTED_INODE, ITS_IDENTITY, MOUNT_ID, TYPE, NAM
 ENTRY = Struct(f"32s{IDENTITY.size}s3q3I4B")
 MOUNT = Struct("5q")
 TASK = Struct("13q")
-TABLE = Struct("12q")
+TABLE = Struct("16q")
 PLACE = Struct("I2H24s")  # an offset, a number for its file, the call, and the code before it
 LOOSE = 0  # the folder of the records that belong to no listing

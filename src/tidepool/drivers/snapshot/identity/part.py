@@ -116,7 +116,9 @@ class Identity(Part):
     def prepare(self, image: str, record: "Any") -> None:
         self._records = self._open_records(image, 0)
         count, names = self._records.load()
-        needed = table.size_for(count + len(record["reserved"]) + len(record["tasks"]), names)
+        needed = table.size_for(
+            count + sum(len(record[rows]) for rows in ("reserved", "tasks", "devices")), names
+        )
         self._restores, self._size = int(record["restores"]) + 1, max(needed, int(record["table_size"]))
         if self._size > _LARGEST_TABLE or self._size & (self._size - 1) or self._restores < 1:
             raise Decline("its table of identities is malformed")
@@ -130,15 +132,14 @@ class Identity(Part):
         known = self._known
         files, known.folders = (set(map(os.fsencode, record[name])) for name in ("files", "folders"))
         assert self._records
-        new = table.Table(self.shim, self._records)
+        new = table.Table(self.shim, self._records, self._size, table.mounts(self.shim, record["devices"]))
         new.add({*walking.mount_points(), *known.folders}, files)
         new.reserved.update((device, inode) for device, inode in record["reserved"])
         known.files, known.reserved = {path for path in files if not walking.is_live(path)}, new.reserved
-        mounts = table.mounts(self.shim, record["devices"])
         corrections = tasks.corrections(self.shim, [each.pid for each in job.everyone], record["tasks"])
         ticks = int(record["ticks"]) - self.shim.ticks()
         now = time.time_ns()
-        new.write(self._table, self._size, self._restores, ticks, mounts, corrections)
+        new.write(self._table, self._restores, ticks, corrections)
         while (
             0 <= now - time.clock_gettime_ns(_COARSE_CLOCK) < 10**8
         ):  # or a change might keep a file's ctime

@@ -38,12 +38,16 @@ if TYPE_CHECKING:
 
 _NO_LISTING = (END, 0, 0, 0, 0)
 _REGULAR = 8
+_SIEVE_SHARE = 64  # of the table, which makes at least 20 bits for each entry
+_SHIFTS = slice(10, 12)  # in its header
 Listing = tuple[int, int, int, int, int]  # as in an entry
+Mount = tuple[int, int, int, int, int]  # id, device, the shown ones, and what is added to inodes
 
 
 def size_for(entries: int, names: int) -> int:
     """A power of two that is enough. Processes map the table before it is made."""
-    return 1 << (entries * (ENTRY.size + 1) + names + 12 * _slot_count(entries) + 4 * PAGE).bit_length()
+    size = entries * (ENTRY.size + 1) + names + 12 * _slot_count(entries) + 4 * PAGE
+    return 1 << (size + size // (_SIEVE_SHARE - 1)).bit_length()
 
 
 def _slot_count(entries: int) -> int:
@@ -53,14 +57,17 @@ def _slot_count(entries: int) -> int:
 def make_empty(file: int, size: int, raw: int, allowance: int) -> None:
     """With that, the shim shows everything as it is, but adds `raw` to CLOCK_MONOTONIC_RAW."""
     os.ftruncate(file, size + PAGE)
-    os.pwrite(file, TABLE.pack(0, size, *[0] * 6, TABLE.size, 1, raw, allowance), 0)
+    os.pwrite(file, TABLE.pack(0, size, *[0] * 6, TABLE.size, 1, raw, allowance, 0, 0, TABLE.size, 1), 0)
 
 
 class Table:
-    def __init__(self, shim: Shim, records: Records) -> None:
+    def __init__(self, shim: Shim, records: Records, size: int, mounts: list[Mount]) -> None:
         self.reserved: set[tuple[int, int]] = set()  # of host files in use that have changed, or are not here
-        self._shim, self._records = shim, records
+        self._shim, self._records, self._size, self._mounts = shim, records, size, _packed(mounts)
+        # What every program reads follows the header, where one fault maps it all.
+        self._devices, self._sieve = _packed(_deciding(mounts)), bytes(size // _SIEVE_SHARE)
         self._entries, self._names = bytearray(), bytearray(1)
+        self._names_start = TABLE.size + len(self._devices) + len(self._sieve)
         self._listings: dict[bytes, Listing] = {}
 
     def add(self, tops: set[bytes], files: set[bytes]) -> None:
@@ -87,20 +94,23 @@ class Table:
             if saved := loose.get(self._shim.key(LOOSE, path)):
                 self._add_loose(path, saved)
 
-    def write(self, file: int, size: int, restores: int, ticks: int, mounts: bytes, tasks: bytes) -> None:
+    def write(self, file: int, restores: int, ticks: int, tasks: bytes) -> None:
         for device, inode in self.reserved:
             self._entries += ENTRY.pack(b"", IDENTITY.pack(device, inode, *[0] * 7), *[0] * 10)
         count = len(self._entries) // ENTRY.size
-        with mmap.mmap(file, size) as table:
+        slots = bytes(12 * _slot_count(count))
+        with mmap.mmap(file, self._size) as table:
             starts = [TABLE.size]
-            for part in (self._names, mounts, tasks, self._entries, bytes(12 * _slot_count(count))):
+            for part in (self._devices, self._sieve, self._names, self._mounts, tasks, self._entries, slots):
                 table[starts[-1] : starts[-1] + len(part)] = part
                 starts.append(starts[-1] + len(part) + -len(part) % 8)
-            rows = (starts[1], len(mounts) // MOUNT.size, starts[2], len(tasks) // TASK.size)
-            shifts = TABLE.unpack_from(table)[-2:]
-            TABLE.pack_into(
-                table, 0, restores, size, ticks, *rows, starts[3], starts[4], _slot_count(count), *shifts
+            header = (
+                *(restores, self._size, ticks),
+                *(starts[3], len(self._mounts) // MOUNT.size, starts[4], len(tasks) // TASK.size),
+                *(starts[5], starts[6], _slot_count(count), *TABLE.unpack_from(table)[_SHIFTS]),
+                *(starts[0], len(self._devices) // MOUNT.size, starts[1], len(self._sieve) // 8),
             )
+            TABLE.pack_into(table, 0, *header)
             self._shim.fill_indexes(table, count)
 
     def _add_listing(self, path: bytes, content: bytes, names: list[bytes]) -> Listing:
@@ -129,7 +139,7 @@ class Table:
 
     def _add_entry(self, saved: Record, real: Record, shown: bytes, name: bytes, own: Listing | None) -> None:
         end, *listing = own or _NO_LISTING
-        place = (saved[POSITION], saved[LISTED_INODE], end, TABLE.size + len(self._names))
+        place = (saved[POSITION], saved[LISTED_INODE], end, self._names_start + len(self._names))
         self._entries += ENTRY.pack(real[ITS_IDENTITY], shown, *place, *listing, real[TYPE], len(name))
         self._names += name + b"\0"
 
@@ -159,15 +169,29 @@ def _in_order(records: bytes) -> "Iterator[Record]":
     return (RECORD.unpack_from(records, at * RECORD.size) for at in array("I", order))
 
 
-def mounts(shim: Shim, saved: dict[str, list[int]]) -> bytes:
+def mounts(shim: Shim, saved: dict[str, list[int]]) -> list[Mount]:
     """Where two devices here stand for one of the first host's, their new files' numbers are kept apart."""
     real = {name: device_and_mount(record) for name, record in walking.devices(shim).items()}
-    rows: list[bytes] = []
+    rows: list[Mount] = []
     behind: dict[int, list[int]] = {}
     for name in sorted(real, key=lambda name: (name not in saved, name != "/usr")):
         (device, mount), (shown_device, shown_mount) = real[name], saved.get(name, real[name])
         if device not in (devices := behind.setdefault(shown_device, [])):
             devices.append(device)
-        row = MOUNT.pack(mount, device, shown_mount, shown_device, devices.index(device) << 48)
+        row = (mount, device, shown_mount, shown_device, devices.index(device) << 48)
         rows.insert(0 if os.fsencode(name) in walking.WRITABLE else len(rows), row)  # the shim's first guess
-    return b"".join(rows)
+    return rows
+
+
+def _deciding(mounts: list[Mount]) -> list[Mount]:
+    """Each device's first mount, followed by those on which it stands for another."""
+    by_device: dict[int, list[Mount]] = {}
+    for mount in mounts:
+        rows = by_device.setdefault(mount[1], [])
+        if not rows or mount[3] != rows[0][3]:
+            rows.append(mount)
+    return [mount for rows in by_device.values() for mount in rows]
+
+
+def _packed(mounts: list[Mount]) -> bytes:
+    return b"".join(MOUNT.pack(*mount) for mount in mounts)
