@@ -52,11 +52,15 @@ int main(void) {
     return !state || !ticks;
 }
 """
+STAT = """python3 -c 'import os; all(os.stat("{}") for _ in range(600_000))'"""
 PROGRAMS = {
     "Python that computes": "python3 -c 'sum(n * n % 7 for n in range(12_000_000))'",
-    "Python that calls stat": """python3 -c 'import os; all(os.stat("in_c") for _ in range(600_000))'""",
+    "Python that calls stat": STAT.format("in_c"),
+    "Python that calls stat on a new file": ": >new; " + STAT.format("new") + "; rm new",
     "find over 10,000 files": "find " + "tree " * 40 + "-size +1",
     "a pipeline that forks": "for n in $(seq 300); do echo $n | sed s/1/2/ | sort | wc -c; done",
+    "brief Pythons": "for n in $(seq 60); do python3 -c pass; done",
+    "a compiler": "for n in $(seq 20); do echo 'int main() {}' | gcc -xc - -o /dev/null; done",
     "a Go program": "./in_go",
     "C with a 10 kHz timer": "./in_c",
 }

@@ -74,7 +74,9 @@ async def test_a_program_that_is_started_often_waits_for_process_1_only_twice(st
     """Even on a host with another raw clock, and after other programs have been started often."""
     compilers = {"shared": ["gcc"], "static": ["gcc", "-static"]}
     for name, compiler in compilers.items():
-        subprocess.run([*compiler, "-O2", "-xc", "-", "-o", tmp_path / name], input=BRIEF.encode(), check=True)
+        subprocess.run(
+            [*compiler, "-O2", "-xc", "-", "-o", tmp_path / name], input=BRIEF.encode(), check=True
+        )
     script = "move(); os.system('for p in shared static; do for n in $(seq 80); do ./$p; done; echo; done')"
     job = await start(python=script, inputs={name: (tmp_path / name).read_bytes() for name in compilers})
     assert await job.at_move()
