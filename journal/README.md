@@ -55,6 +55,7 @@ These are records of their time. [The manual](../README.md#the-manual) describes
 | | [directories-in-memory](directories-in-memory.md), [interval](interval.md), [pacing](pacing.md) | Where a job's files live, and how often it is saved |
 | | [target-pool](target-pool.md), [memory-changes](memory-changes.md), [write-budget](write-budget.md), [full-pool](full-pool.md), [simulated-0.4.0](simulated-0.4.0.md) | Simulating hosts that lend every core, and how real programs change their memory |
 | | [save-roofline](save-roofline.md), [one-pass](one-pass.md) | The least that a save can cost, and a capture with no copy on the runner |
+| | [pause-by-shape](pause-by-shape.md) | Short pauses for forked workers, many processes, scattered pages and cold files |
 | | [delta-format](delta-format.md), [copy-store](copy-store.md), [pause](pause.md) | Capturing, sending and keeping a checkpoint |
 | | [page-log](page-log.md) | A holder that writes each page once, relays, and keeps no standby |
 | | [bulk-connection](bulk-connection.md), [memory-budget](memory-budget.md) | Less CPU for each byte moved; saving on hosts that lend every core |

@@ -58,6 +58,6 @@ Single pairs of `stat` ranged from -28 to 45%, so a target of 3% needs `drills.b
 ## What failed
 
 - **PyTorch's output differed from the run outside,** in both runs that got so far, so its restore has no figure. It differed from the first step, before any save. Its training text included `sitecustomize.py`, a link into `/etc`, and now leaves out links. With that, the first five steps match; a restore has not been compared since. Its first run gave no figure within 330 s, for a reason that was not found.
-- **The unchanged file was not shown to be cold.** It is synced and dropped with `posix_fadvise` before each save, yet the runner read nothing from disk. Its agent's peak of 11 GB suggests that it maps the file, which would keep the pages. So that row cannot yet show that a save skips the file.
+- **The unchanged file was not shown to be cold.** It is synced and dropped with `posix_fadvise` before each save, yet the runner read nothing from disk. We guessed that the agent's mapping kept the pages. That was half of it: the job's whole directory was in `/dev/shm`. That case now has a small `/dev/shm`, pages the agent's mapping out, and fails unless `fincore` finds the file cold. The table's row is of a file in memory.
 - Ending a job with SIGTERM from outside made the pool restore it, as after a fault. The parent process now waits for a file.
 - The pool's own first save comes at 20 s even after a requested one, so the timed saves wait for it.

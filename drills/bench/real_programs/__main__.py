@@ -31,7 +31,7 @@ from drills.bench.real_programs.programs import PACKAGES, PROGRAMS, compiled
 CASES = (*PROGRAMS, *SHAPES, "slowdown")
 CHECKOUT = Path(__file__).parents[3]
 APART = ("unshare", "--net", "--pid", "--kill-child", "--mount-proc", "bash", "-ec")
-INIT = 'ip link set lo up; mount -t tmpfs bench /dev/shm; "$@"; exit'  # it stays, to reap orphans
+INIT = 'ip link set lo up; mount -t tmpfs -o size={} bench /dev/shm; "$@"; exit'  # it stays, to reap orphans
 
 
 @click.command(help=__doc__)
@@ -79,7 +79,7 @@ def main(
 def _prepare(parts: list[tuple[str, str]]) -> None:
     programs = [PROGRAMS[name] for name, _ in parts if name in PROGRAMS]
     with_peers = any(side == "peers" for _, side in parts)
-    needed = {"gcc", "iproute2", *(peers.DEBIAN if with_peers else ())}
+    needed = {"gcc", "iproute2", "util-linux-extra", *(peers.DEBIAN if with_peers else ())}
     needed.update(*(program.debian for program in programs))
     if lacking := sorted(package for package in needed if not os.path.exists(PACKAGES[package])):
         raise click.ClickException(f"Packages are missing. Run: apt-get install {' '.join(lacking)}")
@@ -109,10 +109,11 @@ def _run_apart(
         async with turns:
             pinned = ["taskset", "-c", ",".join(map(str, own := free.pop()))]
             module = [sys.executable, "-m", "drills.bench.real_programs", name, f"--inside={side}", *flags]
+            init = INIT.format("1G" if name == "cold" else "50%")  # or its directory would be in memory
             print(f"Measuring {name} ({side})", file=sys.stderr)
             with tempfile.TemporaryDirectory(prefix="tidepool-bench-", ignore_cleanup_errors=True) as folder:
                 child = await asyncio.create_subprocess_exec(
-                    *("setpriv", "--pdeathsig=KILL", *pinned, *APART, INIT, "init", *module),
+                    *("setpriv", "--pdeathsig=KILL", *pinned, *APART, init, "init", *module),
                     cwd=CHECKOUT,
                     env=os.environ | {"TMPDIR": folder},
                     stdout=subprocess.PIPE,

@@ -1,6 +1,5 @@
 """What is done to each program and shape on a pool. Each case adds its figures to those that it is given."""
 
-import os
 import shlex
 import subprocess
 import time
@@ -94,9 +93,7 @@ def measure_shape(shape: Shape, plan: Plan, figures: Figures) -> None:
     if filling > 15:  # that save, which is due at 20 s, may have come before the job had its shape
         job.save()
     for _ in range(plan.saves):
-        with (job.work / "cold").open("rb") as cold:
-            os.fsync(cold)
-            os.posix_fadvise(cold.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+        job.evict("cold")
         spent = job.save()
         _note_pause(spent, roofline.pause(shape.size), figures)
         figures["cpu"].append(spent["cpu"])

@@ -1,9 +1,11 @@
 """A local pool of three hosts with one job, driven through a `tidepool` command and watched in /proc."""
 
+import ctypes
 import json
 import os
 import re
 import select
+import struct
 import subprocess
 import sys
 import time
@@ -19,6 +21,7 @@ from tidepool import process_tree
 
 Figures = defaultdict[str, list[float]]
 GB = 1e9
+PROCESS_MADVISE, PAGE_OUT = 440, 21
 LAB = '[[campus.lab]]\nname = "lab{}"\nhosts = 1\nvms = "off"\nmemory = "{}"\n'
 PATIENCE_SECONDS = 600
 QUIET_BYTES = 300_000  # in a second, on the loopback
@@ -65,6 +68,22 @@ class Job:
 
     def agents_peak(self) -> float:
         return resident_mib(self._runner, "VmHWM") * 2**20
+
+    def evict(self, name: str) -> None:
+        """Takes one of the job's files out of the page cache, which keeps whatever the agent has mapped."""
+        with (self.work / name).open("rb") as file, open(os.pidfd_open(self._runner), "rb", 0) as agent:
+            os.fsync(file)
+            status = os.fstat(file.fileno())
+            for line in Path(f"/proc/{self._runner}/maps").read_text().splitlines():
+                start, end = (int(each, 16) for each in line.split()[0].split("-"))
+                for at in range(start, end, 2**30) if int(line.split()[4]) == status.st_ino else ():
+                    span = struct.pack("2Q", at, min(2**30, end - at))
+                    ctypes.CDLL(None).syscall(PROCESS_MADVISE, agent.fileno(), span, 1, PAGE_OUT, 0)
+            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+        cached = subprocess.check_output(
+            ["fincore", "--bytes", "--noheadings", "-o", "RES", self.work / name]
+        )
+        require(int(cached) <= status.st_size // 100, f"the file is cold, with {int(cached)} bytes cached")
 
     def wait_for_steps(self, count: int) -> None:
         def has_them() -> bool:

@@ -27,6 +27,7 @@ PACKAGES = {  # of Debian, each with a file that shows that it is installed
     "iproute2": "/bin/ip",
     "libh2-java": "/usr/share/java/h2.jar",
     "python3-pip": "/usr/bin/pip3",
+    "util-linux-extra": "/usr/bin/fincore",
 } | {name: f"/usr/bin/{name}" for name in ("gcc", "minimap2", "openssl", "restic", "rsync", "socat", "zstd")}
 
 

@@ -12,7 +12,7 @@ ROWS = {
     "writes": "What a holder writes, over what it receives (roofline: 1; target: 1.1)",
     "memory": "The agent's peak memory, over the job's (target: 1.1, and 0.2 where little changes)",
     "pause": "The pause by the job's clock, s (targets: 0.25; scattered, cold 0.5; processes 1; forked 1.5)",
-    "read": "MB that the runner reads from disk for a save (target: 0)",
+    "read": "MB that the runner reads from disk for a save (target: none of them in the pause)",
     "restore": "A killed host to computing again, s (target: 1.5; large 9)",
     "stat": "Slowdown of calling stat, before and after a restore, % (target: 3)",
     "brief programs": "Slowdown of starting brief programs, before and after a restore, % (target: 10)",
