@@ -30,3 +30,55 @@ Any other save, and any takeover, hold, cancel or end, empties the stack.
 - A capture carries the output that the vault lacks, under its root hash. Whoever resumes from it takes that over, and uploads it when it can. A save still needs the vault's receipts (rule 2).
 
 **Why it is safe.** Output, checkpoint and runner still change only in a write that is guarded by the record's version, and that names two holders in different labs. An adopted line descends from the checkpoint that was saved until that write, and its output extends the committed head. Everything else about a line may be lost or wrong, at the price of time.
+
+## Options that lost
+
+| Question | Chosen | Not chosen, and why |
+|---|---|---|
+| Epochs without a broker | A block of 20 from 1,000 on, lent to one controller for one job by any write that it makes | `last_epoch + 1`, checked at adoption: two instances would start one epoch, against rule 7. Reserving the next few: every failover would make epochs jump. |
+| Where a line lives without a broker | On the hosts, sealed | In the controller alone. After a cut the campus usually goes to a deputy first, which knows nothing. |
+| Output without a vault | In the manifest's `extra`, up to 16 MiB | A virtual file would have no such limit, but only snapshots have those. |
+| Starting from a peer's memory | The draft is first written to that host's disk | The new instance's own memory would evict the only copy. |
+| A queued origin | The trial's next capture takes its place, as for any queued save | Two captures in hand. So a trial makes no draft while its line is actually on the wire, as a runner makes none during a save. |
+
+## What each change gains
+
+All are simulated, with each change switched off in turn in one build. They are single seeds on short windows.
+
+**Starting from the draft.** `small-target`, 13:00 to 16:00, seed 101:
+
+| | Lost | Down after a class change: median, p90 | GB written |
+|---|--:|--:|--:|
+| The draft is saved first | 2.31% | 15 s, 1,249 s | 1,136 |
+| On trial | 2.02% | 11 s, 158 s | 1,276 |
+
+The gain is near the noise of 0.25 points. The price is writes: a trial's first capture is whole, since its host knows no changes since the saved checkpoint, and whole captures overflow to disk (156 GB against 95).
+
+In the three hours around `small-week`'s reboot, seed 101, jobs were down for a median 259 s, of which the reboot is 180. Down and redone time came to 0.37 points a day.
+
+**A cut-off campus.** `small-week` with only cove and three of beacon's labs, 187 jobs, on a Saturday. Cove is cut off for an hour, and half way loses one of its four labs. The figure is what its jobs lost, as a share of that hour.
+
+| | Seed 101 | 102 | 103 |
+|---|--:|--:|--:|
+| Neither change | 83.1% | 47.1% | |
+| Only drafts and trials without a broker | 64.3% | | |
+| Only the long trial elsewhere, as first built | 47.5% | | |
+| Both, with that trial as long as the unsaved work, if that is over 15 minutes | 20.6% | 21.0% | |
+| Both, with it four times as long, if that is over 5 minutes (as it is now) | | 14.4% | 31.3% |
+| For comparison: the same lab is lost, with no cut | 19.7% | 9.8% | |
+
+**The target of 5% is missed.** The lab's loss costs more than that even with brokers. Ten minutes after it, 8 of seed 101's 83 jobs still waited for a host, and others shared cores. The cut itself added 0.9 and 4.6 points.
+
+## Wrong guesses
+
+- I took a cut-off campus's loss to be its own lack of restores. Over half was healthy jobs that another campus took over from a replica, hours old. So such a trial now waits, and makes drafts meanwhile. The price is that after a real blackout those jobs show no output for hours, unless they end.
+- A trial was first adopted over a silent runner as soon as it had made up the work since the draft, which can be a second. A runner that was briefly cut off then lost its job. The time now counts from the draft's save.
+- A parked capture's upload could be carried too, after the capture was sealed without it. The fault simulation found the missing segment (seed 181 of `--cut-offs --dear-writes --reboots --sharing`).
+- A job that ended during a cut captured its end again after each draft.
+
+## Left
+
+- A controller has no epochs for a job until it has changed that job once. One that has just taken a campus over, and is then cut off, makes drafts and cannot yet restore.
+- A controller that restarts during the cut has no records, and does nothing until it reaches a broker.
+- A trial is not charged to its user until it is adopted.
+- A trial's first capture could be a delta on its origin.

@@ -42,6 +42,7 @@ _decode_record = msgspec.msgpack.Decoder(JobRecord | None).decode
 class Oracle:
     def __init__(self, world: Stage) -> None:
         self.records: dict[JobId, JobRecord] = {}  # the latest, kept after a removal too
+        self.ahead: dict[JobId, JobRecord] = {}  # as a controller without a broker last told a host
         self.runs: dict[str, Run] = {}
         self.orders: dict[str, Prepare] = {}  # by ticket
         self.hosts_are_sound = False  # only servers fail, so nothing may interrupt a job
@@ -178,6 +179,7 @@ class Oracle:
     def told_ahead(self, ahead: JobRecord) -> None:
         """A controller without a broker may only add to the line, and only with epochs that it was lent."""
         job = ahead.id
+        self.ahead[job] = ahead
         for placement in _line(ahead):
             if (job, placement.epoch) not in self._grants:
                 is_lent = any(0 <= placement.epoch - first < LENT_EPOCHS for first in self._lent[job])

@@ -26,6 +26,7 @@ from tidepool.model.job import (
     Checkpoint,
     Ending,
     Head,
+    JobRecord,
     Outcome,
     Output,
     Proposal,
@@ -34,6 +35,7 @@ from tidepool.model.job import (
     beyond,
 )
 from tidepool.model.limits import MAX_PAGE
+from tidepool.model.line import seen_by
 from tidepool.model.platforms import ANYWHERE
 from tidepool.model.process_limits import ProcessLimits
 from tidepool.model.reasons import LENT_ROOM
@@ -114,10 +116,16 @@ class Worker:
         record = self._world.oracle.records.get(self.run.job, self._order.record)
         limits = [
             each.time_limit - self._lead(each.time_limit) / 2 - each.ran_seconds
-            for each in (record, self._order.record)
+            for each in (seen_by(record, capture.epoch), self._order.record, *self._own_record)
             if each.time_limit
         ]
         return capture.ran_seconds >= min(limits, default=inf) - ROUNDING_SECONDS
+
+    @property
+    def _own_record(self) -> list[JobRecord]:
+        """A trial's time limit counts the work of its line, which the ledger may not have heard of."""
+        ahead = self._world.oracle.ahead.get(self.run.job)
+        return [seen_by(ahead, self.run.epoch)] if ahead else []
 
     def _lead(self, limit: float) -> float:
         """How long before its limit a last capture is due, going by how it has really answered."""
