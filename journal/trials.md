@@ -54,7 +54,12 @@ All are simulated, with each change switched off in turn in one build. They are 
 
 The gain is near the noise of 0.25 points. The price is writes: a trial's first capture is whole, since its host knows no changes since the saved checkpoint, and whole captures overflow to disk (156 GB against 95).
 
-In the three hours around `small-week`'s reboot, seed 101, jobs were down for a median 259 s, of which the reboot is 180. Down and redone time came to 0.37 points a day.
+The three hours around `small-week`'s reboot of 180 s, seed 101:
+
+| | Down: median, p90 | Jobs that repeated work, of 425 | The reboot's cost, in points a day |
+|---|--:|--:|--:|
+| The parked capture is saved first | 636 s, 1,696 s | 129 | 2.71 |
+| On trial | 259 s, 324 s | 2 | 0.37 |
 
 **A cut-off campus.** `small-week` with only cove and three of beacon's labs, 187 jobs, on a Saturday. Cove is cut off for an hour, and half way loses one of its four labs. The figure is what its jobs lost, as a share of that hour.
 
