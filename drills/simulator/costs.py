@@ -31,7 +31,7 @@ class Costs(Struct, frozen=True, forbid_unknown_fields=True):
     handshake_seconds: float = 0.03
     talk_per_end: float = 0.04  # a connection, and the reports around it
     wire_per_gb: float = 0.9  # at each end
-    take_per_gb: float = 0.35  # to hash what arrives
+    take_per_gb: float = 0.35  # to hash the packs that arrive
     tables_per_gb: float = 0.015  # of the whole state
     write_per_gb: float = 0.45
     written_per_byte_changed: float = 1.25  # compaction included
@@ -40,9 +40,9 @@ class Costs(Struct, frozen=True, forbid_unknown_fields=True):
     read_back_per_gb: float = 0.18
 
     # More for real programs' pages. Noise is sent as it is.
-    survey_per_gb: float = 0.6  # of the whole state, after each capture's pause
-    pack_per_gb: float = 5.5  # for each journey, on the host that it begins at
-    unpack_per_gb: float = 1.9  # on each host that receives
+    survey_per_gb: float = 0.1  # of the whole state, after each capture's pause
+    pack_per_gb: float = 2.4  # on the runner, which also unpacks and compares
+    unpack_per_gb: float = 1.0  # and hash, in a restore or on a host that a holder serves from its store
 
     # A restore
     start_floor: float = 0.08
@@ -93,18 +93,22 @@ class Costs(Struct, frozen=True, forbid_unknown_fields=True):
     def pack(self, pages: Amount, packing: Amount) -> Amount:
         return self.pack_per_gb * pages * (packing < 1) / GB
 
+    def unpack(self, pages: Amount, packing: Amount) -> Amount:
+        return self.unpack_per_gb * pages * (packing < 1) / GB
+
     def send(self, size: Amount) -> Amount:
         return self.talk_per_end + self.wire_per_gb * size / GB
 
     def receive(self, state: Amount, pages: Amount, packing: Amount) -> Amount:
-        per_gb = self.wire_per_gb * packing + self.take_per_gb + self.unpack_per_gb * (packing < 1)
+        per_gb = (self.wire_per_gb + self.take_per_gb) * packing
         return self.talk_per_end + (per_gb * pages + self.tables_per_gb * state) / GB
 
     def written(self, state: Amount, changed: Amount) -> Amount:
+        """Of packed sizes."""
         return self.written_per_byte_changed * changed + self.written_per_byte_of_state * state
 
-    def restore(self, state: float) -> float:
-        return self.restore_per_gb * state / GB
+    def restore(self, state: float, packing: float) -> float:
+        return self.restore_per_gb * state / GB + self.unpack(state, packing)
 
     def restore_seconds(self, state: float, reading_seconds: float, *, is_snapshot: bool = False) -> float:
         per_gb = self.snapshot_restore_seconds_per_gb if is_snapshot else self.restore_seconds_per_gb

@@ -71,8 +71,8 @@ def _plans(scenario: Scenario, kind: JobClass, costs: Costs) -> Floats:
     drafts, saves = drafts[drafts <= saves], saves[drafts <= saves]
     state, rate = np.full_like(drafts, fmean(kind.state)), scenario.campuses[0].host_link
     draft, save = (kind.working_set * -np.expm1(-each / kind.change_time) for each in (drafts, saves))
-    written = HOLDERS * costs.written(state, save) / saves
     packing = np.full_like(drafts, fmean(kind.packs_to))
+    written = HOLDERS * costs.written(state * packing, save * packing) / saves
     relay = costs.send(save * packing) + costs.receive(state, save, packing)
     capture = costs.pause(state, draft) + kind.save_time + kind.exits * kind.start_time
     sending = costs.survey(state, packing) + costs.pack(draft, packing) + costs.send(draft * packing)

@@ -21,11 +21,13 @@ from tests.checkpoint.copy_helpers import (
     push,
     restored,
     save,
+    tracker_of,
     write_at,
 )
 from tests.checkpoint.test_copy_parts import exchange
 from tidepool.checkpoint import packs
 from tidepool.checkpoint.capture import outlook
+from tidepool.checkpoint.capture.held import Limits
 from tidepool.checkpoint.disk.record import read_record
 from tidepool.checkpoint.errors import BadCopy, NoCopy
 from tidepool.checkpoint.wire.messages import Encoding
@@ -78,7 +80,7 @@ def test_each_kind_of_page_gets_the_codec_that_suits_it(kind):
 
 
 def test_pages_that_do_not_unpack_as_they_were_are_never_sent(runner, holder, saves, monkeypatch):
-    fields, kind = packs._packer(), ctypes.CFUNCTYPE(ctypes.c_size_t, *[ctypes.c_void_p] * 5)
+    fields, kind = packs.packer(), ctypes.CFUNCTYPE(ctypes.c_size_t, *[ctypes.c_void_p] * 5)
     compress = kind(fields[0])
 
     @kind
@@ -90,7 +92,7 @@ def test_pages_that_do_not_unpack_as_they_were_are_never_sent(runner, holder, sa
 
     broken = type(fields)(ctypes.cast(faulty, ctypes.c_void_p), *fields[1:])
     checkpoint = next(saves)
-    monkeypatch.setattr(packs, "_packer", lambda: broken)
+    monkeypatch.setattr(packs, "packer", lambda: broken)
     with pytest.raises(OSError, match="did not unpack"):
         exchange(runner, holder, checkpoint)
     assert holder.versions(JOB) == ()
@@ -126,6 +128,32 @@ def test_holders_keep_and_pass_on_what_they_receive_without_opening_it(
                 push(holder, second, checkpoint)
     assert holder.written() - before < 1.1 * sent < 4 * 200 * PAGE * 0.85
     assert describe(restored(second, checkpoint, tmp_path)) == describe(work)
+
+
+@pytest.mark.parametrize("memory", [0, MIB // 2])
+def test_pages_that_find_no_memory_are_packed_before_they_go_to_the_disk(
+    runner, holder, work, tmp_path, saves, memory
+):
+    rng, follower, saved = random.Random(1), tracker_of(runner, work), None
+    for number in range(1, 9):  # every third is saved, so the others take pages over from the one before
+        checkpoint = lend(runner, work, number, saved, Limits(memory, 3 * MIB)).checkpoint
+        assert number > 1 or 0 < follower.held.file_bytes < 0.72 * 4 * MIB
+        push(runner, holder, checkpoint)
+        assert describe(restored(holder, checkpoint, tmp_path)) == describe(work)
+        for each in runner.in_memory(JOB)[: None if number % 3 == 1 else -1]:
+            runner.drop(JOB, each)
+        saved = checkpoint if number % 3 == 1 else saved
+        for page in rng.sample(range(1024), 300):
+            write_at(work / "state", page * PAGE, content("text", PAGE, rng.getrandbits(32)))
+
+
+@pytest.mark.parametrize("at", [32, 38, 200])
+def test_a_spilled_pack_that_the_disk_changes_is_never_sealed(runner, work, at):
+    (work / "state").write_bytes(content("text", MIB))
+    capture = (follower := tracker_of(runner, work)).capture(None, Limits(0))
+    flip(f"/proc/self/fd/{follower.held.pool.file}", at)
+    with pytest.raises(BadCopy):
+        capture.seal(1, 1)
 
 
 def test_room_goes_by_packed_size(runner, holder, work):

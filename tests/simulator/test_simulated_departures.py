@@ -34,8 +34,8 @@ def test_a_save_of_real_pages_costs_three_hosts_what_was_measured():
         runner = costs.capture(state, changed) + costs.seal(changed) + costs.survey(state, packing)
         runner += costs.pack(changed, packing)
         hop = costs.send(changed * packing) + costs.receive(state, changed, packing)
-        writing = costs.write_per_gb * costs.written(state, changed) / 2**30
-        assert 13 <= round((runner + 2 * (hop + writing)) / (changed / 1e9), 1) <= 15
+        writing = costs.write_per_gb * costs.written(state * packing, changed * packing) / 2**30
+        assert 5 <= round((runner + 2 * (hop + writing)) / (changed / 1e9), 1) <= 8
 
 
 @with_the_server
@@ -49,8 +49,8 @@ def test_pages_that_pack_spare_the_links_and_cost_cpu(policy):
 
     (noise_bytes, noise), (real_bytes, real) = totals(1.0), totals(0.25)
     assert real_bytes == pytest.approx(noise_bytes / 4, rel=0.05)
-    assert real.written == pytest.approx(noise.written, rel=0.05)  # hosts keep them unpacked
-    assert lost(real, Part.CPU) > 1.5 * lost(noise, Part.CPU)
+    assert real.written == pytest.approx(noise.written / 4, rel=0.05)
+    assert lost(real, Part.CPU) > lost(noise, Part.CPU)
 
 
 def test_a_reclaimed_host_saves_its_jobs_and_no_work_is_repeated():

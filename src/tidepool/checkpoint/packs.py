@@ -97,7 +97,7 @@ class Packs(NamedTuple):
         order = np.argsort(addresses, kind="stable")
         assert pages.nbytes == count * PAGE
         source = pointer(self.content), self.content.nbytes, pointer(addresses), pointer(order), count
-        if not _calls().unpack(_packer(), *source, pointer(pages)):
+        if not _calls().unpack(packer(), *source, pointer(pages)):
             raise BadCopy("A pack cannot be unpacked.")
         return pages
 
@@ -110,7 +110,7 @@ def pack(pages: Array, rows: Array) -> Packs:
     runs = np.diff(np.flatnonzero(within % MOST_PAGES == 0), append=len(rows))
     assert pages.nbytes == len(rows) * PAGE
     room = np.empty(pages.nbytes + len(runs) * UNIT, np.uint8)
-    size = _calls().pack(_packer(), pointer(pages), pointer(runs), len(runs), pointer(room))
+    size = _calls().pack(packer(), pointer(pages), pointer(runs), len(runs), pointer(room))
     if len(runs) and not size:
         raise OSError(errno.EIO, "Pages did not unpack to what was packed. The host's memory may be faulty")
     packs = Packs.parse((room[:size] if 2 * size > len(room) else room[:size].copy()).data)
@@ -211,7 +211,7 @@ class _Packer:
             raise MemoryError
         self._scratch = np.empty((2, _SCRATCH_BYTES), np.uint8)
         functions = (ctypes.cast(each, c_void_p) for each in (zstd.ZSTD_compress2, zstd.ZSTD_decompressDCtx))
-        self.fields = (c_void_p * 7)(*functions, *contexts, *map(pointer, self._scratch))
+        self.fields = (c_void_p * 10)(*functions, *contexts, *map(pointer, self._scratch))
 
     def _compressor(self, settings: dict[int, int]) -> c_void_p:
         context = c_void_p(_zstd().ZSTD_createCCtx())
@@ -224,9 +224,9 @@ class _Packer:
 _own = threading.local()
 
 
-def _packer() -> ctypes.Array[c_void_p]:
+def packer() -> ctypes.Array[c_void_p]:
     """This thread's."""
     if not hasattr(_own, "packer"):
         _own.packer = _Packer()
-    packer: _Packer = _own.packer
-    return packer.fields
+    own: _Packer = _own.packer
+    return own.fields

@@ -14,6 +14,7 @@ from dataclasses import dataclass
 from functools import partial
 from itertools import pairwise
 
+from tidepool.checkpoint import packs
 from tidepool.checkpoint.capture import native
 from tidepool.checkpoint.capture.head_start import HeadStart
 from tidepool.checkpoint.capture.held import MAP_NORESERVE, MAX_THREADS, HeldPages
@@ -199,4 +200,5 @@ class Readers:
             task.file, task.count = -1, count
 
     def _scan(self, task: native.Task) -> int:
+        task.packer = ctypes.addressof(packs.packer())
         return int(native.calls().scan(ctypes.byref(self._pass), ctypes.byref(task)))

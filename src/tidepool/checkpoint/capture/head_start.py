@@ -15,6 +15,7 @@ from collections.abc import Callable, Generator
 from contextlib import ExitStack, closing, suppress
 from pathlib import Path
 
+from tidepool.checkpoint import packs
 from tidepool.checkpoint.capture import native
 from tidepool.checkpoint.capture.held import HeldPages, Holding, Limits
 from tidepool.checkpoint.capture.imprint import Imprint
@@ -51,7 +52,7 @@ class HeadStart:
 
     def share_used_by(self, holding: Holding) -> float:
         ours = self.slots[self.slots != 0]
-        return float(np.isin(ours, holding.used, kind="table").mean()) if len(ours) else 0.0
+        return float(np.isin(ours, holding.used).mean()) if len(ours) else 0.0
 
     def _parts(self, directory: Path) -> Generator[tuple[int, Array], None, None]:
         """The last capture's large files, open, with some of their whole blocks at a time."""
@@ -73,7 +74,7 @@ class HeadStart:
         rows["former"], rows["prints"] = formers, self.base.spans[formers]
         rows["position"] = self.base.manifest.positions[formers]
         rows["size"] = (rows["position"].astype(np.uint64) + 1) * BLOCK
-        task = native.Task(b"", file, count=len(rows))
+        task = native.Task(b"", file, count=len(rows), packer=ctypes.addressof(packs.packer()))
         task.rows, task.prints, task.slots = map(address, (rows, self.prints, slots))
         error = int(native.calls().scan(ctypes.byref(self._pass), ctypes.byref(task)))
         self.slots[formers[: task.done]] = slots[: task.done]

@@ -1,4 +1,4 @@
-"""Where a runner holds pages until a holder has them: in memory, and past its limit in an unnamed file.
+"""Where a runner holds pages until a holder has them: in memory, and past its limit packed in a file.
 
 A page's place is its *slot*. Slots are used again from save to save, since touching new memory costs ten
 times as much as copying a page. A slot is free once no `Holding` names it.
@@ -18,16 +18,19 @@ from pathlib import Path
 from typing import NamedTuple
 from weakref import WeakSet, finalize
 
+from tidepool.checkpoint import packs
 from tidepool.checkpoint.capture import native
-from tidepool.checkpoint.capture.native import IN_FILE, address
+from tidepool.checkpoint.capture.native import IN_FILE, PACKED, address
 from tidepool.checkpoint.errors import NoCopy
-from tidepool.checkpoint.tables.arrays import PAGE, Array, in_parallel, np
+from tidepool.checkpoint.tables.arrays import BLOCK_PAGES, PAGE, Array, in_parallel, np
+from tidepool.checkpoint.tables.spans import pages_of
 
 MAX_THREADS = 8
 _FIRST_SLOT = 1  # after a page of zeros
 MAP_NORESERVE, _MADV_WIPEONFORK, _MADV_POPULATE_WRITE = 0x4000, 18, 23
 _FREED_AT_ONCE = 8192
 _MOVED = IN_FILE + IN_FILE // 2  # added to a slot, for the place in the file that it is moved to
+_FILE_SLOTS = PACKED // BLOCK_PAGES
 _WRITE_BEHIND = 3  # SYNC_FILE_RANGE_WAIT_BEFORE, and SYNC_FILE_RANGE_WRITE
 _LIMITED_PAGES = 2**15
 _SMALL_SLOTS = 2**14  # the first ones, where a huge page would be mostly waste
@@ -65,6 +68,8 @@ class HeldPages:
         with tempfile.TemporaryFile(dir=folder) as file:
             self.pool = native.Pool(address(np.frombuffer(self._memory, np.uint8)), os.dup(file.fileno()))
         finalize(self, os.close, self.pool.file)
+        self._pack_slots = np.frombuffer(mmap.mmap(-1, _FILE_SLOTS, flags), np.uint8)  # how many each takes
+        self.pool.pack_slots = address(self._pack_slots)
         self._lock = threading.RLock()  # a collection may end a holding at any moment
         self._holdings: WeakSet[Holding] = WeakSet()
         self._touched = np.zeros(0, bool)  # for each chunk from the first slot on
@@ -104,7 +109,7 @@ class HeldPages:
         free = max(min(limits.memory // PAGE, self._most - len(moved)) - self._resident, 0)
         self.pool.in_memory = native.Supply(address(listed), len(listed), _FIRST_SLOT + len(in_memory), free)
         gaps = np.flatnonzero(~in_file).astype(np.uint32)
-        more = min(len(gaps) + limits.disk // PAGE, IN_FILE // 2)
+        more = min(len(gaps) + limits.disk // PAGE, len(gaps) + _FILE_SLOTS - len(in_file))
         self.pool.in_file = native.Supply(address(gaps), len(gaps), len(in_file), more)
         try:
             yield
@@ -178,7 +183,9 @@ class HeldPages:
             if len(moved := self._moved):
                 is_moved = np.isin((slots.astype(np.int64) - _FIRST_SLOT) // _CHUNK, moved)
                 now = np.where(is_moved, slots + np.uint32(_MOVED), slots)
-            error = native.calls().gather(ctypes.byref(self.pool), address(now), len(now), address(pages))
+            error = native.calls().gather(
+                ctypes.byref(self.pool), packs.packer(), address(now), len(now), address(pages)
+            )
         if self._is_revoked:
             raise NoCopy("The runner has given the checkpoint's memory back.")
         native.check(error)
@@ -238,7 +245,12 @@ class HeldPages:
         with self._lock:
             slots = np.concatenate([np.zeros(0, np.uint32), *(each.used for each in self._holdings)])
         is_in_file = slots >= IN_FILE
-        return _flags(slots[~is_in_file] - _FIRST_SLOT), _flags(slots[is_in_file] - np.uint32(IN_FILE))
+        in_file = slots[is_in_file] - np.uint32(IN_FILE)
+        firsts = np.flatnonzero(_flags(in_file[in_file >= PACKED] % PACKED // BLOCK_PAGES))
+        in_packs = pages_of(np.stack([firsts, firsts + self._pack_slots[firsts]], axis=1))
+        return _flags(slots[~is_in_file] - _FIRST_SLOT), _flags(
+            np.append(in_file[in_file < PACKED], in_packs)
+        )
 
     def _note_touched(self) -> None:
         supply, listed = self.pool.in_memory, self._listed

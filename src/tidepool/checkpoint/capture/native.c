@@ -21,8 +21,12 @@
 enum { PAGE = 4096, PAGES = 16, BLOCK = PAGE * PAGES, PASSES = 4, SHIFT = 16, WINDOW = 128, ANCHOR = 32 };
 enum { PARTS = 1024, SPARE = 256 };
 #define IN_FILE 0x80000000u /* marks a slot of the overflow file */
+#define PACKED 0x20000000u  /* and one in a pack there: the pack's first slot, times PAGES, plus the page's index */
 
 #include "names.h"
+
+const char *open_pack(void *packer, const char *in, size_t size, size_t index); /* in packs.c */
+size_t pack_block(void *packer, const char *block, unsigned kept, char *out);
 
 /* A fingerprint is NH, the hash inside UMAC and Adiantum, in four passes with a shifted key. Its 256 bits are
  * then folded to 128 by two multiply-shift hashes. While the key is secret, two different pages share a
@@ -143,7 +147,7 @@ size_t find_anchors(const char *bytes, size_t size, const Anchors *known, int64_
 
 /* Free slots: those listed, and then all from `fresh` on, up to `limit` in all. */
 typedef struct { const uint32_t *listed; uint64_t count, fresh, limit, taken; } Supply;
-typedef struct { char *memory; int64_t file; Supply in_memory, in_file; } Pool;
+typedef struct { char *memory; int64_t file; Supply in_memory, in_file; uint8_t *pack_slots; } Pool;
 
 static int take(Supply *supply, int count, uint32_t mark, uint32_t *slots) {
     uint64_t first = __atomic_fetch_add(&supply->taken, count, __ATOMIC_RELAXED);
@@ -223,13 +227,28 @@ static void stream(char *to, const char *from, size_t size) {
 #endif
 }
 
+static int is_packed(uint32_t slot) { return slot >> 29 == (IN_FILE | PACKED) >> 29; }
+
+/* Copies the first few pages, which share a pack, and counts them in `run`. */
+static int gather_pack(const Pool *pool, void *packer, const uint32_t *slots, size_t count, char *pages, size_t *run) {
+    char pack[BLOCK];
+    size_t first = slots[0] % PACKED / PAGES, size = pool->pack_slots[first] * PAGE;
+    for (*run = 1; *run < count && slots[*run] / PAGES == slots[0] / PAGES && slots[*run] > slots[*run - 1];) ++*run;
+    int error = move(0, pool->file, pack, size, first * PAGE);
+    const char *found = error ? NULL : open_pack(packer, pack, size, slots[*run - 1] % PAGES);
+    if (!found) return error ? error : EIO;
+    for (size_t i = 0; i < *run; i++) memcpy(pages + i * PAGE, found + slots[i] % PAGES * PAGE, PAGE);
+    return 0;
+}
+
 /* Slot 0 is a page of zeros. Pages from the file come with no guarantee. */
-int gather(const Pool *pool, const uint32_t *slots, size_t count, char *pages) {
+int gather(const Pool *pool, void *packer, const uint32_t *slots, size_t count, char *pages) {
     for (size_t i = 0, run; i < count; i += run) {
         run = run_length(slots + i, count - i);
         off_t at = (off_t)(slots[i] & ~IN_FILE) * PAGE;
         int error = 0;
-        if (slots[i] & IN_FILE) error = move(0, pool->file, pages + i * PAGE, run * PAGE, at);
+        if (is_packed(slots[i])) error = gather_pack(pool, packer, slots + i, count - i, pages + i * PAGE, &run);
+        else if (slots[i] & IN_FILE) error = move(0, pool->file, pages + i * PAGE, run * PAGE, at);
         else memcpy(pages + i * PAGE, pool->memory + at, run * PAGE);
         if (error) return error;
     }
@@ -311,6 +330,7 @@ typedef struct {
     uint64_t start;     /* where the rows' file begins in `file` */
     const char *given;  /* if not null, the next of the rows' pages that are not skipped, end to end */
     Name *block_names;
+    void *packer;
 } Task;
 
 /* Pages and blocks that wait to be hashed, since the vectors are only full with several at once. */
@@ -362,7 +382,22 @@ static void name(const Pass *pass, Task *task, Waiting *waiting, const char *blo
     if (waiting->row_count == WAITING) name_waiting_rows(pass, task, waiting);
 }
 
-static int hold(const Pass *pass, const char *block, Row *row, const Print *prints, uint32_t *slots) {
+/* Finds slots in the file for some pages of a block. If packing spares one, it writes them too. */
+static int spill(Pool *pool, void *packer, const char *block, unsigned kept, uint32_t *slots) {
+    char pack[BLOCK + PAGE];
+    size_t count = __builtin_popcount(kept), size = count > 1 ? pack_block(packer, block, kept, pack) : PAGE;
+    size_t needed = (size + PAGE - 1) / PAGE;
+    if (needed >= count) return take(&pool->in_file, count, IN_FILE, slots) ? 0 : EFBIG;
+    do if (!take(&pool->in_file, needed, 0, slots)) return EFBIG;
+    while (run_length(slots, needed) < needed);
+    size_t first = slots[0];
+    pool->pack_slots[first] = needed;
+    for (size_t i = 0; i < count; i++) slots[i] = IN_FILE | PACKED | (first * PAGES + i);
+    memset(pack + size, 0, needed * PAGE - size);
+    return move(1, pool->file, pack, needed * PAGE, first * PAGE);
+}
+
+static int hold(const Pass *pass, void *packer, const char *block, Row *row, const Print *prints, uint32_t *slots) {
     Pool *pool = pass->pool;
     unsigned kept = pass->hold == HOLD_ALL ? row->present : row->present & row->changed;
     unsigned early = 0;
@@ -374,12 +409,13 @@ static int hold(const Pass *pass, const char *block, Row *row, const Print *prin
     }
     uint32_t taken[PAGES], *next = taken;
     int count = __builtin_popcount(kept & ~early), in_memory = !count || take(&pool->in_memory, count, 0, taken);
-    if (!in_memory && !take(&pool->in_file, count, IN_FILE, taken)) return EFBIG;
+    int error = in_memory ? 0 : spill(pool, packer, block, kept & ~early, taken);
+    if (error) return error;
     for (int page = 0; page < PAGES; page++) slots[page] = (kept & ~early) >> page & 1 ? *next++ : 0;
     for (size_t page = 0, run; page < PAGES; page += run) {
         run = slots[page] ? run_length(slots + page, PAGES - page) : 1;
         off_t at = (off_t)(slots[page] & ~IN_FILE) * PAGE;
-        int error = 0;
+        if (is_packed(slots[page])) continue;
         if (slots[page] & IN_FILE) error = move(1, pool->file, (char *)block + page * PAGE, run * PAGE, at);
         else if (slots[page]) stream(pool->memory + at, block + page * PAGE, run * PAGE);
         if (error) return error;
@@ -413,7 +449,7 @@ static int take_in(const Pass *pass, Task *task, Waiting *waiting, const char *b
     if (pass->kept && !differ) row->parts = pass->kept->formers[row->former];
     if (pass->kept && differ) name(pass, task, waiting, block, present == were_present ? present & ~differ : 0);
     int wanted = pass->hold == HOLD_ALL || (pass->hold != HOLD_NONE && row->changed);
-    return wanted ? hold(pass, block, row, prints, task->slots[task->done]) : 0;
+    return wanted ? hold(pass, task->packer, block, row, prints, task->slots[task->done]) : 0;
 }
 
 /* Reading a mapped file raises SIGBUS if it has been cut short, or if the disk fails. */

@@ -14,6 +14,7 @@ from tidepool.checkpoint.tables.arrays import PAGE, Array, np
 from tidepool.model.reasons import LENT_ROOM
 
 IN_FILE = 2**31
+PACKED = 2**29
 SPARE_PAGES = 256
 PART_BYTES = 32
 HOLD_NONE, HOLD_CHANGED, HOLD_ALL = range(3)
@@ -38,7 +39,13 @@ class Supply(Structure):
 
 
 class Pool(Structure):
-    _fields_ = (("memory", c_void_p), ("file", c_int64), ("in_memory", Supply), ("in_file", Supply))
+    _fields_ = (
+        ("memory", c_void_p),
+        ("file", c_int64),
+        ("in_memory", Supply),
+        ("in_file", Supply),
+        ("pack_slots", c_void_p),
+    )
 
 
 class KeptParts(Structure):
@@ -64,7 +71,7 @@ class Task(Structure):
         *(("mapped", c_void_p), ("mapped_blocks", c_uint64), ("process", c_int64)),
         *(("rows", c_void_p), ("prints", c_void_p), ("slots", c_void_p)),
         *(("count", c_uint64), ("done", c_uint64), ("start", c_uint64), ("given", c_void_p)),
-        ("block_names", c_void_p),
+        *(("block_names", c_void_p), ("packer", c_void_p)),
     )
 
 
@@ -76,7 +83,7 @@ def calls() -> ctypes.CDLL:
     loaded.anchors.argtypes = c_void_p, c_void_p, c_size_t, c_void_p
     loaded.find_lenders.argtypes = c_void_p, c_void_p, c_void_p, c_size_t, c_int64, c_void_p, c_void_p
     loaded.find_anchors.argtypes = c_void_p, c_size_t, c_void_p, c_void_p, c_size_t
-    loaded.gather.argtypes = c_void_p, c_void_p, c_size_t, c_void_p
+    loaded.gather.argtypes = c_void_p, c_void_p, c_void_p, c_size_t, c_void_p
     loaded.read_slots.argtypes = (
         c_int,
         c_int,

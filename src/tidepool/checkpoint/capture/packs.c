@@ -18,6 +18,8 @@ typedef struct {
     size_t (*decompress)(void *, void *, size_t, const void *, size_t);
     void *matching, *coding, *decoding; /* `coding` looks for next to no matches, as planes have none */
     uint8_t *planes, *pages;
+    uint64_t codec, trusted_pages; /* the last trial's choice, and for how much longer it holds */
+    double expected;               /* the share that it left */
 } Packer;
 
 typedef uint8_t Bytes __attribute__((vector_size(16), aligned(1), may_alias));
@@ -135,29 +137,48 @@ static int choose(Packer *packer, const uint8_t *in, size_t count, uint8_t *scra
     return best;
 }
 
-/* A pack for each of `counts`, end to end and without their digests. Returns their size, or 0 if one did not
- * unpack to its pages. `out` needs room for the pages and a UNIT for each pack. */
+/* Without its digest. Returns its size. `out` needs room for the pages and a UNIT. */
+static size_t pack_run(Packer *packer, const uint8_t *in, size_t count, uint8_t *out) {
+    size_t size = count * PAGE;
+    uint8_t *body = out + sizeof(Head);
+    if (!packer->trusted_pages || (packer->codec == RAW && !is_noise(in + WORD - 1, size - WORD)))
+        packer->codec = choose(packer, in, count, body, &packer->expected), packer->trusted_pages = TRIAL_EVERY;
+    Head head = {.size = encode(packer, packer->codec, in, size, body), .codec = packer->codec, .count = count};
+    double surprise = (double)head.size / size - packer->expected;
+    size_t spent = count > TRIAL_PAGES && (surprise > 0.1 || surprise < -0.2) ? TRIAL_EVERY * count / MOST_PAGES : count;
+    packer->trusted_pages -= spent < packer->trusted_pages ? spent : packer->trusted_pages;
+    if (head.size == size) head.codec = RAW, memcpy(body, in, size);
+    memcpy(out, &head, sizeof head);
+    size_t padding = -(sizeof head + head.size) % UNIT;
+    memset(body + head.size, 0, padding);
+    return sizeof head + head.size + padding;
+}
+
+/* The pages of a pack of up to `size` bytes, if it has over `index` of them. They last until the next call. */
+const uint8_t *open_pack(Packer *packer, const uint8_t *in, size_t size, size_t index) {
+    Head head;
+    memcpy(&head, in, sizeof head);
+    if (index >= head.count || head.count > MOST_PAGES || sizeof head + head.size > size) return NULL;
+    return decode(packer, head, in + sizeof head, packer->pages);
+}
+
+/* The pages of a block that `kept` flags, for the overflow file. Their fingerprints will verify them. */
+size_t pack_block(Packer *packer, const uint8_t *block, unsigned kept, uint8_t *out) {
+    size_t count = 0;
+    for (; kept; kept &= kept - 1) memcpy(packer->pages + count++ * PAGE, block + __builtin_ctz(kept) * PAGE, PAGE);
+    return pack_run(packer, packer->pages, count, out);
+}
+
+/* A pack for each of `counts`, end to end. Returns their size, or 0 if one did not unpack to its pages. */
 size_t pack(Packer *packer, const uint8_t *in, const int64_t *counts, size_t runs, uint8_t *out) {
-    uint8_t *start = out;
-    int codec = RAW;
-    double expected = 1;
-    for (size_t run = 0, untried = TRIAL_EVERY; run < runs; run++) {
-        size_t count = counts[run], size = count * PAGE;
-        uint8_t *body = out + sizeof(Head);
-        if (untried >= TRIAL_EVERY || (codec == RAW && !is_noise(in + WORD - 1, size - WORD)))
-            codec = choose(packer, in, count, body, &expected), untried = 0;
-        Head head = {.size = encode(packer, codec, in, size, body), .codec = codec, .count = count};
-        double surprise = (double)head.size / size - expected;
-        untried += count > TRIAL_PAGES && (surprise > 0.1 || surprise < -0.2) ? TRIAL_EVERY * count / MOST_PAGES : count;
-        if (head.size == size) head.codec = RAW, memcpy(body, in, size);
-        memcpy(out, &head, sizeof head);
-        const uint8_t *again = decode(packer, head, body, packer->pages);
-        if (!again || memcmp(again, in, size)) return 0;
-        size_t padding = -(sizeof head + head.size) % UNIT;
-        memset(body + head.size, 0, padding);
-        in += size, out = body + head.size + padding;
+    size_t at = packer->trusted_pages = 0; /* so that the same pages always give the same packs */
+    for (size_t run = 0; run < runs; in += counts[run++] * PAGE) {
+        size_t size = pack_run(packer, in, counts[run], out + at);
+        const uint8_t *again = open_pack(packer, out + at, size, counts[run] - 1);
+        if (!again || memcmp(again, in, counts[run] * PAGE)) return 0;
+        at += size;
     }
-    return out - start;
+    return at;
 }
 
 /* Page i of `pages` gets what lies at `addresses[i]` of `in`. `order` sorts the addresses, whose fields are as

@@ -136,7 +136,10 @@ class Tracker:
 
     def prepare(self, directory_bytes: int, memory: int) -> None:
         """Call before the job is asked for a safe point. New memory took most of a large state's pause."""
-        if wanted := self.needs(directory_bytes)[1]:
+        is_known = (
+            self.latest is None or self.outlook.staged_pages is not None
+        )  # a second may need next to none
+        if is_known and (wanted := self.needs(directory_bytes)[1]):
             self.held.prefault(wanted // PAGE, memory)
 
     def start_ahead(self, limits: Limits) -> None:
