@@ -41,7 +41,8 @@ class Costs(Struct, frozen=True, forbid_unknown_fields=True):
 
     # More for real programs' pages. Noise is sent as it is.
     survey_per_gb: float = 0.1  # of the whole state, after each capture's pause
-    pack_per_gb: float = 2.4  # on the runner, which also unpacks and compares
+    pack_per_gb: float = 4.0  # on the runner, which also unpacks and compares
+    frames_per_gb: float = 0.7  # of the pages, on each host that receives
     unpack_per_gb: float = 1.0  # and hash, in a restore or on a host that a holder serves from its store
 
     # A restore
@@ -100,7 +101,7 @@ class Costs(Struct, frozen=True, forbid_unknown_fields=True):
         return self.talk_per_end + self.wire_per_gb * size / GB
 
     def receive(self, state: Amount, pages: Amount, packing: Amount) -> Amount:
-        per_gb = (self.wire_per_gb + self.take_per_gb) * packing
+        per_gb = (self.wire_per_gb + self.take_per_gb) * packing + self.frames_per_gb * (packing < 1)
         return self.talk_per_end + (per_gb * pages + self.tables_per_gb * state) / GB
 
     def written(self, state: Amount, changed: Amount) -> Amount:
