@@ -78,3 +78,8 @@ Crowded seed 2609 then failed in this way too. A new holder's whole copy is now 
 
 The plan says which copies are wanted, and both seeds want the right ones, so it changes neither. In 99000225 the first save of 96 MiB shares a relay with jobs that ask for a save every few seconds.
 Its rate swings between 0.9 and 9 MB/s, since its band never rises with its wait, and its second copy is on its way when the time is up. Ageing the bands was not tried. 98002603 needs 160 s of its uplink in any order.
+
+## A holder that the job outgrew
+
+Later changes altered the course of crowded seed 2609, and it failed again. A job grew from 32 to 96 MiB just after a far holder with 72 MiB free was chosen. The old copy crossed for 55 s, and the holder then refused the capture.
+Such a holder is now replaced as soon as the capture's size is known, and the seed passes.
