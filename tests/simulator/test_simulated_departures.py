@@ -124,7 +124,8 @@ def test_a_wait_for_a_link_is_not_booked_as_one_for_a_slot():
 
     roomy, full = with_spare(12), with_spare(2)
     assert lost(roomy, Part.SLOT) < lost(roomy, Part.LINK) / 10
-    assert lost(full, Part.SLOT) == pytest.approx(10 * 600, rel=0.05)
+    assert lost(full, Part.SLOT) == pytest.approx(8 * 600, rel=0.05)  # four share two cores
+    assert lost(full, Part.SLOT) + lost(full, Part.SHARED) == pytest.approx(10 * 600, rel=0.05)
 
 
 def test_a_job_is_eligible_only_once_one_host_has_its_cores_and_memory():
