@@ -33,7 +33,7 @@ LONG_JOBS = 5
 STREAMS_OF_SHORT_JOBS = 2
 LONG_SECONDS = 24 * 3600.0  # unless they are told to finish
 FINISH = f"/tmp/finish-{secrets.token_hex(8)}"  # as a long job sees it
-LAST_STEPS = 10  # that a long job takes, at the least, once it has been told where to finish
+LAST_SECONDS = 30.0  # in which every long job must have been told where to finish
 SHORT_SECONDS = 2.0
 QUEUED_SECONDS = 8
 SETTLE_SECONDS = 3.0  # after each step, so that each mixture of versions has to work
@@ -159,7 +159,7 @@ class Drill:
         """Names a step that no job can have reached. Repeats itself, as a job may be between hosts."""
         for job in jobs:
             self._status(job)
-        last_step = int((time.monotonic() - began) / KIND.step) + LAST_STEPS
+        last_step = int((time.monotonic() - began + LAST_SECONDS) / KIND.step)
         self._long_seconds = last_step * KIND.step
         deadline = time.monotonic() + PATIENCE_SECONDS
         while jobs := [job for job in jobs if not self.old.json("status", job)["ended_at"]]:
