@@ -17,7 +17,7 @@ from tidepool.model.spec import CHECKPOINT, GIB, SNAPSHOTS, JobSpec, Resources
 from tidepool.model.views import Member, Role, SubmitRequest, UserRequest
 
 SIGNER = Signer(b"s" * 32)
-OFFER = Offer(1, Resources(8 * GIB, 50 * GIB, 4), "x86_64", features=(CHECKPOINT, SNAPSHOTS))
+OFFER = Offer(1, Resources(8 * GIB, 50 * GIB, 4), "x86_64", features=(CHECKPOINT, SNAPSHOTS), version="0.5.1")
 _unique = itertools.count()
 
 

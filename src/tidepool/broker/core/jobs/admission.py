@@ -43,6 +43,8 @@ MAX_RERUNS = 10_000  # of one submission, whose record lists them
 
 def why_too_much(demand: Demand, offers: Collection[Offer]) -> str:
     """Names the limit if no host offers enough. A pool that has seen no offer yet rules nothing out."""
+    # A host that was last seen before 0.5.0 must be upgraded to join, so what it lacked says nothing.
+    offers = [each if each.version else replace(each, features=demand.features) for each in offers]
     if not offers or any(demand.met_by(offer) for offer in offers):
         return ""
     suited = [offer.total for offer in offers if demand.suited_by(offer)]
@@ -84,7 +86,8 @@ def _why_unsuited(demand: Demand, offers: Collection[Offer]) -> str:
     for label in demand.labels:
         if not any(label in offer.labels for offer in offers):
             return f"no host has the label {label}"
-    return f"no host has {', '.join((demand.architecture, demand.runtime, *demand.labels))} together"
+    wanted = (demand.architecture, demand.runtime, *demand.labels, *demand.features)
+    return f"no host has {', '.join(wanted)} together"
 
 
 def require_offered(demand: Demand, directory: Directory) -> None:
