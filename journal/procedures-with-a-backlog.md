@@ -31,3 +31,15 @@ On 0afd77b3, changing to 74c73abe during the later runs, at a load near 110, `dr
 `first-of-two-gone`, `cold-start-without` and `shut-out`. `halt-and-recover` and `restore-unsalvaged` failed for want of a draft.
 
 Those pools did make drafts, but another capture followed within seconds, and the drill never saw one. In one traced pool, the controller changed to saves alone after the first draft, so a save was due at once. A pool of 0.5.0 showed the same pattern.
+
+## On e7cda6f8
+
+Each ran once with a fresh seed, two to four at a time on six cores of a busy machine. **All 17 procedures of today's release passed,** `restore-unsalvaged` among them.
+Those that begin with 0.3.0, f0639de or 0.4.0 failed or were stopped.
+
+**The cause.** The only host with the label `reader` is off, and the ledger remembers what it offered before the upgrade, without snapshots. Since `"files"` became a name for snapshots, the upgraded pool refused
+every job for that label, and its message left out the feature. Such a host must be upgraded before it can join, so its old features now rule nothing out.
+
+**A wrong guess.** Two of those runs ended with new brokers' vaults still catching up after 240 s, at about 50 kB/s. That is a vault's floor while saves fill an uplink, so we booked half of the uplink for the filling.
+The run failed as before. With the refusals mended, the log of shares showed saves taking almost none of that link, and the vaults filled at 600 kB/s. The refused submissions, repeated five times a second with their uploads, are the likely load.
+The booking is `experiments/booked_vault_fill.patch`. It may yet pay where saves do fill an uplink, which was not measured.

@@ -198,9 +198,9 @@ def test_drained_hosts_are_not_called_busy(pool):
     assert pool.status(job).reason == "waiting for a free slot (12 hosts: 1 busy, 11 drained)"
 
 
-def offer_everywhere(pool, features):
+def offer_everywhere(pool, features, **more):
     for host in (*NORTH, *SOUTH):
-        pool.report(host.partition("-")[0], host, offer=replace(OFFER, features=tuple(features)))
+        pool.report(host.partition("-")[0], host, offer=replace(OFFER, features=tuple(features), **more))
 
 
 def test_hosts_whose_snapshots_fail_take_only_jobs_that_save_at_exit(pool):
@@ -247,3 +247,8 @@ def test_hosts_are_told_that_files_means_snapshots_and_old_ones_get_no_job_that_
     assert pool.status(job).checkpoint == "snapshot"
     pool.say("north", site.Load(1, 0, 0, {}))
     assert {news.spec.checkpoint for _, news in pool.take_mail(site.JobNews) if news.spec} == {"snapshot"}
+
+
+def test_what_a_host_lacked_before_its_upgrade_rules_no_job_out(pool):
+    offer_everywhere(pool, set(), version="")
+    assert pool.status(pool.submit()).state == "queued"
