@@ -31,8 +31,8 @@ move()"""
 def at_its_end(monkeypatch):
     """Rehearses a job, and returns what `look` makes of the rehearsal's processes once they are complete."""
 
-    read, take_in, last = own_files.read, SnapshotRun._take_in, b'supervision.end("rehearsed")'
-    waiting = b'supervision.report("look"); os.read(0, 1); ' + last
+    read, take_in, last = own_files.read, SnapshotRun._take_in, b'partial(init.end, "rehearsed")'
+    waiting = b'(lambda: (init.report("look"), os.read(0, 1), init.end("rehearsed")))'
     monkeypatch.setattr(own_files, "read", lambda *name: read(*name).replace(last, waiting))
     monkeypatch.setattr(own_files, "_compiled", own_files._compiled.__wrapped__)
 
