@@ -5,12 +5,12 @@ Nothing here needs root or is quicker with it. "Bench" is `drills.bench.real_pro
 
 | Seconds | Before | After | Roofline | Target |
 |---|--:|--:|--:|--:|
-| 1.5 GB, plain | 0.57 to 0.71, beside other work | 0.29 to 0.37 | 0.2 | 0.25 |
-| Scattered, one page in four | 1.2 to 1.5, likewise | 0.54 to 0.65 | 0.35 | 0.5 |
+| 1.5 GB, plain | 0.57 to 0.71, beside other work | 0.29 to 0.45 | 0.2 | 0.25 |
+| Scattered, one page in four | 1.2 to 1.5, likewise | 0.53 to 0.67 | 0.35 | 0.5 |
 | Shared by 8 workers | 5.4 | 0.40 to 0.41 | 0.25 | |
 | By 64 | 20 on an idle machine | Bench: 1.33 to 1.37. At worst 2.3. | 0.8 | 1.5 |
 | Their first snapshot | | 9.1 | 3.5 | |
-| 400 processes | 6.2 to 10 | 2.2 to 2.7. At a load of 95, up to 8.6. | 0.5, for one CRIU | 1 |
+| 400 processes | 6.2 to 10 | 2.2 to 2.9. At a load of 95, up to 8.6. | 0.5, for one CRIU | 1 |
 | 2 GB, with 2 to 3 GB of cold files | | 0.31 to 0.35. Bench: 0.47 to 0.50. | 0.25 | 0.5 |
 
 These rooflines are what Linux asks of an ordinary user. For each 1.5 GB in each process, `smaps` takes 30 ms, and CRIU needs it for the mappings' flags. `pagemap` takes 30 ms.
@@ -60,7 +60,7 @@ The rehearsal still takes 4.7 CPU seconds, of which 2 are the agent's, at about 
 
 ## Scattered pages
 The capture filled each hole in a block with zeros and fingerprinted it, and made a system call for each run of pages. It now skips holes, and makes one call a block. Reading went from 0.9 to 1.1 s to 0.32 to 0.43, though the first figures were taken beside other work.
-`smaps` takes another 0.1 s. Scattered jobs of more than 1.5 GB were not timed again.
+`smaps` takes another 0.1 s. With 4.2 GB in 17, a second snapshot took 1.5 s, in one run. Wider spreads were not timed again.
 
 ## Cold files
 We meant to read an unwritten file never, on the word of its change time, inotify and the list of mappings. **That cannot keep today's promise about rot.**
