@@ -7,6 +7,7 @@ from random import Random
 
 from tidepool.broker.core import Settings
 from tidepool.model.fleet import CampusPlan, LabPlan, Offer
+from tidepool.model.host_messages import OVERLAPS
 from tidepool.model.line import TRIALS
 from tidepool.model.platforms import ANYWHERE, Cpu, Platform
 from tidepool.model.process_limits import ProcessLimits
@@ -60,7 +61,7 @@ class Desktop:
             daily_writes=self.daily_writes,
             limits=self.limits,
             jobs_a_core=self.jobs_a_core,
-            features=(*_FEATURES[self.engine], TRIALS),
+            features=(*_FEATURES[self.engine], TRIALS, OVERLAPS),
             platform=self.platform if self.engine is Engine.PROVEN else None,
         )
 

@@ -187,6 +187,8 @@ class Worker:
             return self._fail(Cause.NO_ROOM if run.origin else Cause.LOST, "its host's disk is full")
         for parent in self._order.spec.job_data:
             await self._read_results(parent)
+        while self._order.awaits_copy and (run.job, run.origin) not in agent.disk.synced:
+            await sleep(PREPARE_SECONDS[1])
         if run.origin:
             state = agent.read((run.job, run.origin))
             if state is None:

@@ -114,3 +114,7 @@ class Costs(Struct, frozen=True, forbid_unknown_fields=True):
     def restore_seconds(self, state: float, reading_seconds: float, *, is_snapshot: bool = False) -> float:
         per_gb = self.snapshot_restore_seconds_per_gb if is_snapshot else self.restore_seconds_per_gb
         return self.start_floor + max(per_gb * state / GB, reading_seconds)
+
+    def restore_after_arrival(self, state: float) -> float:
+        """A second source sends from the end, so half of the memory may become of use only at the last."""
+        return self.restore_seconds(state / 2, 0.0)

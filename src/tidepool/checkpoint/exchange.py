@@ -20,6 +20,7 @@ from tidepool.checkpoint.store import CopyStore
 from tidepool.checkpoint.tables import spill
 from tidepool.checkpoint.tables.arrays import Array, np
 from tidepool.checkpoint.tables.manifest import Manifest
+from tidepool.checkpoint.virtual_files import memory_rows
 from tidepool.checkpoint.wire import codec
 from tidepool.checkpoint.wire.arrival import Arrival
 from tidepool.checkpoint.wire.delta import Delta
@@ -32,6 +33,7 @@ from tidepool.checkpoint.wire.messages import (
     Offer,
     Want,
 )
+from tidepool.checkpoint.wire.serving import Stored
 from tidepool.checkpoint.wire.source import Source
 from tidepool.model.formats import Format
 from tidepool.model.ids import JobId
@@ -87,11 +89,22 @@ class Sender:
     def _frames(self, wanted: Array, backwards: bool) -> Iterator[Frame]:
         with self._guarding():
             frames = _wanted_frames(self._source, self._delta, wanted)
-            if backwards and not self._offer.base:
-                rows = np.flatnonzero(wanted)
-                parts = np.split(rows, np.flatnonzero(np.diff(rows // SHORT_FRAME_ROWS)) + 1)
-                frames = chain.from_iterable(map(self._source.whole, reversed(parts)))
+            if not self._offer.base and (backwards or isinstance(self._source, Stored)):
+                parts = self._in_order_of_need(np.flatnonzero(wanted))
+                if backwards:
+                    rows = np.concatenate(parts)
+                    steps = np.diff(rows // SHORT_FRAME_ROWS).astype(bool) | (np.diff(rows) < 0)
+                    parts = np.split(rows, np.flatnonzero(steps) + 1)[::-1]
+                frames = chain.from_iterable(map(self._source.whole, filter(len, parts)))
             yield from frames if self._takes_packs else map(codec.without_packs, frames)
+
+    def _in_order_of_need(self, rows: Array) -> list[Array]:
+        """A restore can fill memory as it comes, once it has the directory."""
+        if not isinstance(self._source, Stored):
+            return [rows]
+        memory = memory_rows(self._source.manifest)
+        is_memory = (memory.start <= rows) & (rows < memory.stop)
+        return [rows[~is_memory], rows[is_memory]]
 
     @contextmanager
     def _guarding(self) -> Iterator[None]:

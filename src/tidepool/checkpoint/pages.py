@@ -1,4 +1,4 @@
-"""Where a restore gets its pages: a version on the disk or in memory, verified as it is read."""
+"""Where a restore gets its pages: a version on the disk, in memory or on its way, verified as it is read."""
 
 from __future__ import annotations
 
@@ -6,6 +6,7 @@ from collections.abc import Callable, Iterator
 from contextlib import AbstractContextManager, contextmanager
 
 from tidepool.checkpoint.disk.version import Reader
+from tidepool.checkpoint.restore.arriving import Arriving
 from tidepool.checkpoint.tables.arrays import Array, in_parallel, np
 
 MOST_THREADS = 8
@@ -15,7 +16,9 @@ _LEAST_BATCHES, _MOST_JOINED = 64, 4
 class PageSource:
     """Any number of threads may read at once. A page that is wrong raises `BadCopy`, and is never given."""
 
-    def __init__(self, reader: Reader, setting_aside: Callable[[], AbstractContextManager[None]]) -> None:
+    def __init__(
+        self, reader: Reader | Arriving, setting_aside: Callable[[], AbstractContextManager[None]]
+    ) -> None:
         self.manifest = reader.manifest
         self.on_read: Callable[[Array, Array], object] = lambda rows, pages: None  # on the reading thread
         self._reader, self._setting_aside = reader, setting_aside

@@ -5,7 +5,7 @@ from __future__ import annotations
 import re
 import threading
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import ExitStack, contextmanager, suppress
+from contextlib import AbstractContextManager, ExitStack, contextmanager, suppress
 from functools import partial
 from pathlib import Path
 
@@ -16,11 +16,13 @@ from tidepool.checkpoint.disk.version import Reader
 from tidepool.checkpoint.errors import BadCopy, NoCopy
 from tidepool.checkpoint.pages import PageSource
 from tidepool.checkpoint.restore import comparing
+from tidepool.checkpoint.restore.arriving import Arriving
 from tidepool.checkpoint.restore.directory import restore
 from tidepool.checkpoint.tables import spill
+from tidepool.checkpoint.tables.arrays import Array
 from tidepool.checkpoint.tables.manifest import Manifest
 from tidepool.checkpoint.tree import throw_away, trash_of
-from tidepool.checkpoint.wire.arrival import Arrivals
+from tidepool.checkpoint.wire.arrival import Arrival, Arrivals
 from tidepool.checkpoint.wire.serving import Relayed, Stored
 from tidepool.checkpoint.wire.source import Source
 from tidepool.durable import open_versioned_directory
@@ -173,6 +175,21 @@ class CopyStore:
         job_store = self.existing_job_store(job)
         with job_store.open(checkpoint) as reader:
             yield PageSource(reader, partial(job_store.guarding, checkpoint))
+
+    @contextmanager
+    def arriving_pages(
+        self, job: JobId, checkpoint: Checkpoint, stop: threading.Event
+    ) -> Iterator[PageSource]:
+        """As `pages`. This and each read wait for a transfer, or raise `NoCopy` once `stop` is set."""
+
+        def is_here() -> bool:
+            return checkpoint in self.versions(job)
+
+        def having(rows: Array | None) -> AbstractContextManager[Arrival | None]:
+            return self.arrivals.having(job, checkpoint, rows, is_here, stop)
+
+        with Arriving(having, lambda: self.existing_job_store(job).open(checkpoint)) as reader:
+            yield PageSource(reader, partial(self.guarding, job, checkpoint))
 
     def is_packed_as(self, job: JobId, checkpoint: Checkpoint, entries: list[bundle.Entry]) -> bool:
         """Whether a bundle with that index is the version. Raises as `materialise` does."""

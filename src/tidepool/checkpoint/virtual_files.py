@@ -16,6 +16,7 @@ import msgspec
 
 from tidepool.checkpoint.disk.pages import write_all
 from tidepool.checkpoint.tables.arrays import Array, equal_runs, np
+from tidepool.checkpoint.tables.manifest import Manifest
 from tidepool.checkpoint.tables.spans import Spans
 from tidepool.model.errors import Code, TidepoolError
 
@@ -100,6 +101,17 @@ class VirtualFiles(ABC):
         if name not in self.sizes:
             raise malformed(f"it lacks {name[:200]!r}")
         return self.sizes[name]
+
+
+def memory_rows(manifest: Manifest) -> range:
+    """Those of a snapshot's memory, which a restore needs last."""
+    first = stop = 0
+    folder = b""
+    for entry in manifest.entries:
+        if (folder := entry.name if entry.depth == 1 else folder) > b"memory":
+            break
+        first, stop = first + entry.rows * (folder < b"memory"), stop + entry.rows
+    return range(first, stop)
 
 
 def malformed(why: str) -> TidepoolError:

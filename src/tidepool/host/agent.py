@@ -37,6 +37,7 @@ from tidepool.host.servers.vault import VaultClient
 from tidepool.host.store_adapter import StoreAdapter
 from tidepool.model.errors import TidepoolError
 from tidepool.model.host_messages import (
+    OVERLAPS,
     STOCKING,
     Abort,
     AskTail,
@@ -164,7 +165,9 @@ class Agent:
         return replace(
             hello,
             offer=replace(
-                hello.offer, can_inspect=True, features=(*offered_features(), TRIALS, *hello.offer.features)
+                hello.offer,
+                can_inspect=True,
+                features=(*offered_features(), TRIALS, OVERLAPS, *hello.offer.features),
             ),
             advertise=self.advertise,
         )

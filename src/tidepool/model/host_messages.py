@@ -36,6 +36,7 @@ def handshake_seconds(hosts: int) -> float:
 
 SMALL_DRAFTS_BYTES = 64 * 2**20  # which a host keeps even with no memory to spare, or after a reclaim
 UNGRANTED_RATE = 1 << 20
+OVERLAPS = "overlaps"  # the feature of a host that understands `Prepare.awaits_copy`
 STOCKING = "stock"  # the id by which an `Abort` ends a prefetch
 ANY_RATE = 1 << 60
 MAX_TAIL_BYTES = 64 * 1024
@@ -268,6 +269,7 @@ class Prepare(Message, frozen=True):
     borrowed_disk: int = 0  # of its `disk`, which copies take. It is stopped if it comes to need that.
     may_share: bool = False  # it has lost its host, and need not have a slot of its own: see sharing.py
     draft: Proposal | None = None  # start from the local copy of this instead, which makes it a trial
+    awaits_copy: bool = False  # that copy is still on its way, and is read as it comes
 
 
 class Stocked(Message, frozen=True):

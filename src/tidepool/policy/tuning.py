@@ -130,6 +130,7 @@ class Tuning(Struct, frozen=True, forbid_unknown_fields=True):
     revisit_seconds: float = 60.0  # every job is reconciled this often, whatever events came
     answer_seconds: float = 1.5  # for a host to begin preparing, doubled for each that has not
     longest_answer_seconds: float = 12.0
+    overlap_bytes: int = 64 * 2**20  # a copy of this size is restored while it arrives
     prepare_seconds: float = 600.0  # to be ready, beyond its bytes' time; doubled for each that was not
     usual_disk_rate: float = 200e6  # bytes a second
     slowest_disk: float = 10e6

@@ -21,6 +21,7 @@ from tidepool.checkpoint.tables.arrays import PAGE, Array, in_parallel, np
 from tidepool.checkpoint.tables.entries import Entry, Kind
 from tidepool.checkpoint.tables.manifest import Manifest
 from tidepool.checkpoint.tree import remove_tree
+from tidepool.checkpoint.virtual_files import memory_rows
 from tidepool.files.cursor import Cursor, set_attributes
 from tidepool.model.errors import Code, TidepoolError
 
@@ -107,6 +108,7 @@ class _Content:
     def __init__(self, pages: PageSource) -> None:
         self._pages = pages
         self._manifest = pages.manifest
+        self._memory = memory_rows(pages.manifest)  # which may be the last to arrive
         self._ahead: dict[int, memoryview] = {}  # verified content of small files to come, by row
 
     def fill(self, descriptor: int, index: int, entry: Entry, first: int) -> None:
@@ -122,7 +124,12 @@ class _Content:
 
     def _small_content(self, row: int) -> memoryview:
         if row not in self._ahead:
-            rows = np.arange(row, min(row + READ_PAGES, len(self._manifest)))
+            rows = np.arange(
+                row,
+                min(
+                    row + READ_PAGES, self._memory.start if row < self._memory.start else len(self._manifest)
+                ),
+            )
             rows = self._pages.batches(rows)[0]
             content = self._pages.read(rows).reshape(-1).data
             stops = (np.cumsum(self._manifest.page_counts[rows]) * PAGE).tolist()

@@ -168,9 +168,40 @@ class Arrivals:
             yield arrival
         finally:
             if arrival:
-                with self._changed:
-                    arrival.relays -= 1
-                self._close_idle(lambda each: each.is_over or each.job_store.deleted)
+                self._stop_following(arrival)
+
+    @contextmanager
+    def having(
+        self,
+        job: JobId,
+        checkpoint: Checkpoint,
+        rows: Array | None,
+        is_here: Callable[[], bool],
+        stop: threading.Event,
+    ) -> Iterator[Arrival | None]:
+        """As a restore, which outlasts broken transfers. It waits for those rows. None once it `is_here`."""
+
+        def found() -> Arrival | None:
+            under_way = (
+                each for each in self._of(job, checkpoint) if each.delta is not None and each.is_sound
+            )
+            return next(
+                (each for each in under_way if rows is not None and not each.missing[rows].any()), None
+            )
+
+        with self._changed:
+            arrival = None
+            while not (is_here() or (arrival := found())):
+                if stop.is_set():
+                    raise NoCopy("The restore was given up before its copy had arrived.")
+                self._changed.wait(_LOOK_SECONDS)
+            if arrival:
+                arrival.relays += 1
+        try:
+            yield arrival
+        finally:
+            if arrival:
+                self._stop_following(arrival)
 
     def discard(self, job_store: JobStore, up_to_number: float = float("inf")) -> None:
         self._close_idle(
@@ -179,6 +210,11 @@ class Arrivals:
 
     def discard_all(self, in_memory: bool = False) -> None:
         self._close_idle(lambda kept: kept.takes_memory or not in_memory)
+
+    def _stop_following(self, arrival: Arrival) -> None:
+        with self._changed:
+            arrival.relays -= 1
+        self._close_idle(lambda each: each.is_over or each.job_store.deleted)
 
     def _of(self, job: JobId, checkpoint: Checkpoint) -> list[Arrival]:
         return [

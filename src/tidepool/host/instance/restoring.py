@@ -31,7 +31,11 @@ async def restore(place: Workplace, track: Callable[[], Awaitable[Tracker]]) -> 
     pin = ExitStack()
     place.restoring.enter_context(adapter.noticing_damage(place.job))
     place.restoring.push_async_callback(in_thread, pin.close)
-    pages = await in_thread(pin.enter_context, adapter.store.pages(place.job, saved.checkpoint))
+    if place.order.awaits_copy:
+        source = adapter.store.arriving_pages(place.job, saved.checkpoint, place.is_given_up)
+    else:
+        source = adapter.store.pages(place.job, saved.checkpoint)
+    pages = await in_thread(pin.enter_context, source)
     if extra.decode(pages.manifest.extra) != (place.order.record.output, saved.platform):
         raise TidepoolError(
             Code.INVALID, "The saved checkpoint does not go with the committed output, or with its kind."

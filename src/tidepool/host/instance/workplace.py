@@ -1,6 +1,7 @@
 """Where one instance lives, and what all of a host's instances share."""
 
 import asyncio
+import threading
 from collections.abc import Callable
 from contextlib import AsyncExitStack
 from dataclasses import dataclass
@@ -74,6 +75,7 @@ class Workplace:
         self._checked_reads = ""
         self.borrowed = AsyncExitStack()  # given back when the instance is removed
         self.virtual_files: VirtualFiles | None = None
+        self.is_given_up = threading.Event()  # ends a wait for its copy
         self.restoring = AsyncExitStack()  # keeps the virtual files readable
         self.borrowed.push_async_exit(self.restoring)
 

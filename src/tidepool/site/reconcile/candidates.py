@@ -7,7 +7,7 @@ from math import inf
 from msgspec.structs import replace
 
 from tidepool.model.fleet import disk_lent_to_mounts, least_room
-from tidepool.model.host_messages import Discard, InstanceReport, Phase, Prepare
+from tidepool.model.host_messages import OVERLAPS, Discard, InstanceReport, Phase, Prepare
 from tidepool.model.job import Cause, Outcome
 from tidepool.model.line import placements_of
 from tidepool.model.reasons import HostReason, Reason
@@ -108,21 +108,29 @@ class Candidates:
         state, run, candidate = self._state, job.run, job.run.candidate
         assert candidate is not None
         host, instance = candidate.host, job.instance_on(candidate.host)
+        is_arriving = candidate.awaits_copy and host not in holders
         if not host.in_touch or host.drained or candidate.origin != job.origin or not job.could_run_on(host):
             self.abandon(job)
         elif state.detector.has_lacked_brokers(host, 0.0) or self._inputs.is_outdated(job):
             self.abandon(job)  # what the host has fetched stays in its cache
         elif candidate.asked_at is None:
             self._fetch_then_prepare(job, candidate, holders)
+        elif is_arriving and (state.health.avoids(job, host) or not self._ship(job, candidate, holders)):
+            self._pass_over(job, host)
         elif instance and instance.origin == candidate.origin and not instance.epoch:
             candidate.ticket, run.unanswered = instance.ticket, 0
+            copy = host.booked_copies.get(job.id)
             state.unbook(host, job.id)
+            if is_arriving and copy:
+                host.booked_copies[job.id] = copy
             if instance.ending:
                 run.failed_trials += (
                     bool(run.from_draft) and instance.ending.outcome.cause is not Cause.NO_ROOM
                 )
                 self.failed(job, host, instance, instance.ending.outcome)
                 self.abandon(job)
+            elif is_arriving:
+                candidate.due_at = max(candidate.due_at, state.clock.now + state.tuning.prepare_seconds)
             elif instance.phase is Phase.READY:
                 self._inputs.done(job, host)
                 return host, instance
@@ -329,17 +337,35 @@ class Candidates:
         ):
             self.abandon(job)
             self._book(job, near, holders)
-        elif candidate.origin and host not in holders:
-            if not self._transfers.ship(
-                job, Shipping(candidate.origin, job.size, now, Priority.RESTORE), holders, host
-            ):
-                self._pass_over(job, host)
+        elif (lacks_copy := bool(candidate.origin) and host not in holders) and not self._ship(
+            job, candidate, holders
+        ):
+            self._pass_over(job, host)
+        elif lacks_copy and not self._may_overlap(job, candidate, holders):
+            pass
         elif order := self._inputs.prepare(job, host):
+            candidate.awaits_copy, order = lacks_copy, replace(order, awaits_copy=lacks_copy)
             candidate.asked_at, candidate.due_at = now, now + self._prepare_seconds(job, order)
             state.invite(job)
             order = replace(order, borrowed_disk=candidate.borrowed_disk, may_share=candidate.may_share)
             state.order(host, replace(order, draft=draft.proposal if draft else None))
             state.clock.again_in(self._answer_seconds(job))
+
+    def _ship(self, job: Job, candidate: Candidate, holders: list[Host]) -> bool:
+        assert candidate.origin is not None
+        shipping = Shipping(candidate.origin, job.size, self._state.clock.now, Priority.RESTORE)
+        return self._transfers.ship(job, shipping, holders, candidate.host)
+
+    def _may_overlap(self, job: Job, candidate: Candidate, holders: list[Host]) -> bool:
+        """Not while a better host may yet be chosen, nor where the copy and the job must share the disk."""
+        host, shipment = candidate.host, self._transfers.of(job).get(candidate.host)
+        return (
+            job.size >= self._state.tuning.overlap_bytes
+            and bool(host.local and host.offer and OVERLAPS in host.offer.features)
+            and all(each.local for each in holders)
+            and (shipment is not None and self._transfers.has_set_out(shipment))
+            and 2 * disk_to_restore(job, host, holders) <= host.room.free.disk
+        )
 
     def _fetch_draft(self, job: Job, candidate: Candidate, draft: Capture) -> None:
         """For as long as that is quicker than doing its work again."""
