@@ -20,6 +20,7 @@ class PageSource:
         self, reader: Reader | Arriving, setting_aside: Callable[[], AbstractContextManager[None]]
     ) -> None:
         self.manifest = reader.manifest
+        self.may_wait = isinstance(reader, Arriving)
         self.on_read: Callable[[Array, Array], object] = lambda rows, pages: None  # on the reading thread
         self._reader, self._setting_aside = reader, setting_aside
         self._is_read = np.zeros(len(self.manifest), bool)

@@ -49,6 +49,7 @@ class VirtualFiles(ABC):
 
     sizes: Mapping[str, int]  # by name. Like the content, they come from another host and prove nothing.
     is_hollow = False  # most of the content is missing, so the job must never run from it
+    may_wait = False  # a read, for its pages to arrive
     bytes_read = 0  # roughly, as a sign of progress
 
     def runs(self, name: str, start: int = 0, stop: int | None = None) -> Iterator[tuple[int, memoryview]]:

@@ -40,7 +40,7 @@ class ListedFiles(VirtualFiles):
 class PinnedFiles(ListedFiles):
     def __init__(self, pages: PageSource) -> None:
         super().__init__(pages.manifest)
-        self._pages, self.read = pages, pages.read
+        self._pages, self.read, self.may_wait = pages, pages.read, pages.may_wait
 
     def lay_out(self, directory: Path) -> None:
         """Writes all else."""

@@ -57,7 +57,7 @@ class _Reply:
             return
         targets = self._open(is_huge)[at] + (spans[:, 0] - self._areas[at, 0]) * PAGE
         pages, peer = spans - spans[0, 0] // FAMILY_PAGES * FAMILY_PAGES, Peer(self._line)
-        is_long = (spans[:, 1] - spans[:, 0]).sum() >= _MANY_PAGES
+        is_long = self._virtual_files.may_wait or (spans[:, 1] - spans[:, 0]).sum() >= _MANY_PAGES
         for window in sorted(set(windows)):
             if not 0 <= window < FAMILY_PAGES // WINDOW_PAGES:
                 raise malformed("a process has pages at no address")
