@@ -50,6 +50,7 @@ class Costs(Struct, frozen=True, forbid_unknown_fields=True):
     restore_per_gb: float = 1.5
     restore_seconds_per_gb: float = 1.0  # from the page cache, with its fingerprints
     snapshot_restore_seconds_per_gb: float = 1.0  # likewise, until the job computes, on four cores
+    restore_tail_seconds_per_gb: float = 0.1
     agent_start: float = 1.0
 
     # Who pays for the agent's CPU
@@ -116,5 +117,5 @@ class Costs(Struct, frozen=True, forbid_unknown_fields=True):
         return self.start_floor + max(per_gb * state / GB, reading_seconds)
 
     def restore_after_arrival(self, state: float) -> float:
-        """A second source sends from the end, so half of the memory may become of use only at the last."""
-        return self.restore_seconds(state / 2, 0.0)
+        """Of a restore that has read its copy as it came."""
+        return self.start_floor + self.restore_tail_seconds_per_gb * state / GB
