@@ -36,7 +36,7 @@ The transfer alone took 6.2 s. A profile of the second row had 1.7 CPU s in writ
 | 64 forked workers | 26; 6.4 to 7.9 | 8.5 in a pool. In the driver alone 10, and 7.1 to 8.1 with the last change |
 
 - **Threads made 400 small processes slower.** One thread served them in 2.7 to 3.9 s, and four in 4.6 to 4.7, as each small numpy call hands over the interpreter's lock. They now take turns, and skip empty sets: 1.8 to 2.0 s.
-- One of our edits had each member of a process group poll for its leader every millisecond, which took about 1 CPU s. They now sleep on CRIU's futex.
+- One of our edits had each member of a process group poll for its leader every millisecond, which took 2 to 3 CPU s. They now sleep on CRIU's futex.
 - **Forked workers are bound by `fork`,** which copies 366,000 entries of page tables, 64 times in a row. That took about 90 ms each here. The shared area now lies as it will among huge pages, so that moving it moves whole tables.
 
 ## Software and data (9204)
