@@ -16,7 +16,7 @@ from drills.scenario import Action
 LINK_WINDOW_SECONDS = 10
 _IN_FLIGHT_SECONDS = 0.25  # a save this soon after a server's fault may have passed that server before it
 _LEAST_IDLE_SHARE = 0.05
-_FATAL = (Action.KILL, Action.POWER_OFF, Action.WIPE, Action.RECLAIM)
+_FATAL = (Action.KILL, Action.POWER_OFF, Action.WIPE, Action.RECLAIM, Action.SHUT_DOWN)
 
 
 class Spread(Struct, frozen=True):

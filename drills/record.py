@@ -15,6 +15,7 @@ from msgspec import Struct, field
 from drills.scenario import Action
 from drills.trace import Task
 
+ERASED = "erased"  # the cause of the wipe that follows a shutdown in such a lab
 RECORD_FILE = "record.jsonl"
 E = TypeVar("E")
 Json: TypeAlias = dict[str, Any]
@@ -28,6 +29,7 @@ class NodeEntry(Struct, frozen=True):
     slots: int
     address: str
     dir: str
+    is_erased: bool = False  # at each boot
 
 
 class Entry(Struct, frozen=True, kw_only=True, tag_field="event", tag=str.lower):

@@ -16,7 +16,7 @@ from drills.real.api import DrillError
 from drills.real.drill import Setting, run_drill
 from drills.record import read_record
 from drills.report import describe
-from drills.scenario import Action, Scenario, behind_nat, read_scenario, under_snapshots
+from drills.scenario import Scenario, behind_nat, read_scenario, under_snapshots
 from tidepool.model.errors import TidepoolError
 
 MOST_REAL_HOSTS = 1000
@@ -80,8 +80,6 @@ def _real_scenario(file: Path, nat: float | None, snapshots: bool) -> Scenario:
     scenario = under_snapshots(read_scenario(file)) if snapshots else read_scenario(file)
     if sum(lab.hosts for lab in scenario.labs) > MOST_REAL_HOSTS:
         raise DrillError(f"{file} has over {MOST_REAL_HOSTS} hosts, too many for one machine. Simulate it.")
-    if scenario.erased or any(fault.action is Action.SHUT_DOWN for fault in scenario.faults):
-        raise DrillError(f"{file} has erased labs or `shut_down`, which only the simulator imposes.")
     return scenario if nat is None else behind_nat(scenario, nat)
 
 

@@ -23,6 +23,7 @@ from tidepool.model.errors import Code, TidepoolError
 DAY = 86400.0
 MB = 1 << 20
 SLOW_SHARE = 0.01
+LONGEST_REBOOT_SECONDS = 900.0  # a longer outage is a machine that was switched off
 
 _RELAY_LIFE_SECONDS = 8.0
 _RANGE = Meta(min_length=1, max_length=2)
@@ -36,7 +37,7 @@ class Action(StrEnum):
     PAUSE = "pause"
     CUT_OFF = "cut_off"  # the nodes reach each other, and nothing else
     RECLAIM = "reclaim"
-    SHUT_DOWN = "shut_down"  # in a simulation: a host's agent is stopped in order, and the machine goes off
+    SHUT_DOWN = "shut_down"  # a host's agent is stopped in order, and the machine goes off
     WIPE = "wipe"  # a kill that also erases the node's data
     START = "start"  # ends every fault that the nodes are under
     SLOW = "slow"  # a host's own link keeps SLOW_SHARE of its rate
@@ -78,6 +79,13 @@ class Group(StrEnum):
     FOLLOWER = "follower"
     RUNNER = "runner"
     HOLDERS = "holders"
+    # On one machine, the fault waits for the next host to be one of these.
+    ON_TRIAL = "on-trial"
+    RESTORING = "restoring"
+    PARKING = "parking"
+
+
+AMBUSHES = (Group.ON_TRIAL, Group.RESTORING, Group.PARKING)
 
 
 class Fault(Struct, frozen=True):
@@ -299,7 +307,7 @@ class Scenario(Struct, frozen=True):
     hosts: Hosts = Hosts()
     firewalls: Firewalls = Firewalls()
     shared_power: tuple[tuple[Name, ...], ...] = ()  # groups of labs, as `power` names them in a fleet file
-    erased: tuple[Name, ...] = ()  # labs whose hosts' disks are empty after each boot, in a simulation
+    erased: tuple[Name, ...] = ()  # labs whose hosts' disks are empty after each boot
     campuses: tuple[CampusEntry, ...] = field(default=(), name="campus")
     sentinels: Name | None = None  # the only class of jobs that saves often enough to time a stall by
     load: Load = Load()

@@ -5,6 +5,7 @@ from drills.history import (
     borders,
     dependencies,
     disruption,
+    lines,
     links,
     output,
     reach,
@@ -25,6 +26,7 @@ PROMISES: dict[str, list[Check]] = {
         saved.a_number_names_one_checkpoint,
         saved.every_copy_verifies,
         saved.holders_have_their_copies,
+        lines.a_save_outlasts_a_reboot_of_all,
     ],
     "P2 Resume": [
         resume.instances_resume_from_the_latest_save,
@@ -46,6 +48,12 @@ PROMISES: dict[str, list[Check]] = {
         output.output_never_shrinks,
         output.output_is_tied_to_the_state_on_disk,
     ],
+    "Trials": [
+        lines.only_adopted_instances_commit,
+        lines.the_end_is_the_committed_lines,
+        lines.only_the_committed_end_is_notified,
+    ],
+    "Departures": [lines.a_reclaim_or_a_reboot_repeats_no_step],
     "P4 Admission": [
         admission.a_key_gives_one_job,
         admission.acknowledged_jobs_exist,

@@ -169,7 +169,7 @@ def _explains(run: Evidence, fault: Outage, instance: Json) -> bool:
     imposed_by = min(fault.ends, fault.begins + _IMPOSED_SECONDS)
     began_before = imposed_by if fault.action in DEATHS else fault.begins
     is_in_its_life = instance["started_at"] < began_before and fault.begins <= ended
-    if fault.action in (*DEATHS, Action.RECLAIM) and is_in_its_life:
+    if fault.action in (*DEATHS, Action.RECLAIM, Action.SHUT_DOWN) and is_in_its_life:
         return True
     silence = min(ended, fault.ends) - fault.begins
     is_campus_cut = (fault.action, fault.cause) == (Action.CUT_OFF, run.nodes[instance["host"]].campus)

@@ -5,7 +5,7 @@ from bisect import bisect_left, bisect_right
 from collections.abc import Iterable, Iterator
 from itertools import pairwise
 
-from drills.history import borders
+from drills.history import borders, lines
 from drills.history.disruption import KEPT_SECONDS, STALL_SECONDS
 from drills.history.evidence import DEATHS, Evidence, heads_of, holders_of
 from drills.history.testimony import (
@@ -27,7 +27,7 @@ from drills.history.testimony import (
 )
 from drills.history.upkeep import restarted
 from drills.record import Withdraw
-from drills.scenario import Action
+from drills.scenario import AMBUSHES, Action
 from tidepool.model.line import FIRST_LENT_EPOCH
 
 _SAVERS = ("exit", "exit-snapshots", "restart-files-snapshots", "background-snapshots", "vm")
@@ -54,6 +54,14 @@ _WANTED = {
     "promises-full-hosts-small": _SNAPSHOTS,
     "promises-false-deaths": [*_SNAPSHOTS, "runners that woke to find themselves replaced"],
     "twenty-thousand": _SNAPSHOTS,
+    "promises-reclaims": [*_SNAPSHOTS, "random ends", "reclaims that had to repeat nothing"],
+    "promises-reboots": [*_SNAPSHOTS, "random ends", "reboots that had to repeat nothing", "erased disks"],
+    "promises-trials": [
+        *_SNAPSHOTS,
+        "random ends",
+        *(f"faults on a host that was {each}" for each in AMBUSHES),
+    ],
+    "promises-islands": [*_SNAPSHOTS, "random ends", "restores on a cut-off campus that were adopted"],
     "promises-holds": ["holds"],
     "promises-requests": ["saves of new work on request", "holds", "tokens revoked"],
     "promises-backlog": [*_SNAPSHOTS, "jobs left in the queue"],
@@ -100,6 +108,7 @@ def reached(run: Evidence) -> dict[str, int]:
         "cancelled jobs resumed": len(run.every(Resumed)),
         "mended sweeps gathered": len(run.every(Gathered)),
         **borders.met(run),
+        **lines.met(run),
         "saves of new work on request": sum(bool(each.live) for each in run.every(AskedSave)),
         "tokens revoked": len(run.every(Revoked)),
         "jobs left in the queue": len(run.every(Withdraw)),

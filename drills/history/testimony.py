@@ -10,7 +10,7 @@ from typing import TypeAlias
 import msgspec
 from msgspec import Struct
 
-from drills.record import Entry, Fault, Json, Output, Status
+from drills.record import Entry, Fault, History, Json, Output, Status
 
 WITNESS_FILE = "witness.jsonl"
 UNKNOWN = "unknown"  # the code of a request that got no answer
@@ -232,12 +232,48 @@ class Decay(Entry, frozen=True):
     job: str
 
 
+class Printed(Entry, frozen=True):
+    """New lines in the stdout of one instance, read on its host, whether or not they were ever committed."""
+
+    host: str
+    file: int  # numbers the instances, in the order in which they were found
+    text: str
+
+
+class Fate(Entry, frozen=True):
+    """The end of a job that draws its exit code at random, prints it last, and asks to be notified."""
+
+    job: str
+    state: str
+    exit_code: int | None
+    result: str | None  # which should be its last line
+
+
+class Notified(Entry, frozen=True):
+    """A POST to the pool's webhook."""
+
+    id: str
+    job: str
+    state: str
+    reason: str
+
+
+class MetParked(Entry, frozen=True):
+    """The job was on its stopping host's disk when it was about to be held or cancelled."""
+
+    job: str
+    verb: str
+
+
 _OfVaults: TypeAlias = Shelved | ReadBack | Stock | Rot | Story
 _OfErrands: TypeAlias = (
     Drain | Backup | Certificates | Signalled | Hold | Decay | Charged | Resumed | Gathered | Unanswered
 )
 _OfReads: TypeAlias = Attempt | Cancelled | Refusal | Listing | Survey | Status | Output
-Testimony: TypeAlias = _OfReads | Fault | Marked | Sighting | _OfErrands | _OfVaults | AskedSave | Revoked
+_OfLines: TypeAlias = Printed | Fate | Notified | MetParked | History
+Testimony: TypeAlias = (
+    _OfReads | Fault | Marked | Sighting | _OfErrands | _OfVaults | _OfLines | AskedSave | Revoked
+)
 
 
 def read_testimony(folder: Path) -> list[Testimony]:

@@ -3,6 +3,7 @@
 import asyncio
 import itertools
 import logging
+import math
 import os
 import signal
 import time
@@ -15,13 +16,16 @@ from pathlib import Path
 from random import Random
 from typing import Any, TypeVar
 
+from msgspec.structs import replace
+
 from drills import trace
+from drills.real.ambush import lie_in_wait
 from drills.real.api import Api, DrillError, new_session
 from drills.real.network import Loopback, Namespaces, Network, may_make_namespaces
 from drills.real.pool import Pool
 from drills.real.researcher import Researchers, probe
-from drills.record import Begin, Cores, Crash, End, Erred, Fault, Hook, Lent, Links, Recorder
-from drills.scenario import ON_VAULTS, Action, Firewalls, Group, Scenario
+from drills.record import ERASED, Begin, Cores, Crash, End, Erred, Fault, Hook, Lent, Links, Recorder
+from drills.scenario import AMBUSHES, ON_VAULTS, Action, Firewalls, Group, Scenario
 from drills.stuck import processes_under
 
 T = TypeVar("T")
@@ -147,7 +151,9 @@ class _Drill:
         return begin.at
 
     async def _play(self, admin: Api, people: Researchers) -> None:
-        edges = trace.timeline(trace.outages(self._scenario, self._setting.seed))
+        outages = trace.outages(self._scenario, self._setting.seed)
+        untimed = [each for each in outages if each.cause in AMBUSHES or each.action is Action.SHUT_DOWN]
+        edges = trace.timeline(each for each in outages if each not in untimed)
         moments = [(at, list(same)) for at, same in itertools.groupby(edges, lambda edge: edge[0])]
         async with asyncio.TaskGroup() as group:
             probes: list[asyncio.Task[None]] = []
@@ -166,6 +172,7 @@ class _Drill:
             if moments and moments[0][0] == 0:  # these describe the pool that the first jobs find
                 await play(moments.pop(0)[1])
             endless = list(map(group.create_task, (play_rest(), self._watch(people), self._watch_nodes())))
+            endless += [group.create_task(self._play_untimed(each, admin, people)) for each in untimed]
             try:
                 async with asyncio.timeout(self._scenario.duration + self._scenario.drain - self._now()):
                     await self._work(people)
@@ -173,6 +180,34 @@ class _Drill:
                 (self._setting.folder / "stuck.txt").write_text(processes_under(os.getpid()))
             for task in endless + probes:
                 task.cancel()
+
+    async def _play_untimed(self, outage: trace.Outage, admin: Api, people: Researchers) -> None:
+        """One that begins when its victim turns up, or whose length counts from its agents' own exits."""
+
+        async def play(begins: bool, each: trace.Outage) -> None:
+            async with self._recording:
+                await self._inject([(self._now(), begins, each)], admin, people)
+
+        async def hit(each: trace.Outage) -> None:
+            await play(True, each)
+            if each.action is Action.SHUT_DOWN:
+                (node,) = each.nodes
+                while await self._on_pool(self._pool.is_leaving, node):
+                    await asyncio.sleep(_TICK_SECONDS)
+                await self._note_crashes()
+                for begins in (True, False) if self._pool.is_erased(node) else ():
+                    await play(begins, replace(each, action=Action.WIPE, cause=ERASED))
+            if each.until < math.inf:
+                await asyncio.sleep(each.until - each.at)
+                await play(False, each)
+
+        await asyncio.sleep(outage.at - self._now())
+        if outage.cause in AMBUSHES:
+            nodes = await lie_in_wait(Group(outage.cause), self._pool.entries(), people)
+        else:
+            nodes = await self._victims(outage, admin, people)
+        cause = f"{outage.cause} {outage.job}" if outage.cause in trace.FOUND_AT_RUN_TIME else outage.cause
+        await asyncio.gather(*(hit(replace(outage, nodes=(node,), cause=cause)) for node in nodes))
 
     async def _work(self, people: Researchers) -> None:
         arrivals = trace.Arrivals(self._scenario, self._setting.seed)

@@ -20,10 +20,11 @@ from drills.real.folders import Folder, remove
 from drills.real.network import Network
 from drills.real.processes import NodeProcess
 from drills.record import NodeEntry
-from drills.scenario import DAY, MB, ON_FOLDERS, ON_VAULTS, Action, Node, Scenario
+from drills.scenario import DAY, LONGEST_REBOOT_SECONDS, MB, ON_FOLDERS, ON_VAULTS, Action, Node, Scenario
 from drills.trace import Outages
 from tidepool.config.fleet_file import LabEntry
 from tidepool.model.errors import UNEXPECTED
+from tidepool.node.folder import Layout
 
 T = TypeVar("T")
 R = TypeVar("R")
@@ -43,11 +44,12 @@ class Pool:
         self._scenario = scenario
         self._network = network
         self._folder = folder
-        self._labs = {lab.name: lab for lab in scenario.labs}
+        self._labs = {lab.name: lab for campus in scenario.fleet.campuses for lab in campus.labs}
         self._processes: dict[str, NodeProcess] = {}
         self._dying: dict[str, NodeProcess] = {}
         self._unpowered: set[str] = set()  # frozen for want of a network that can silence them
         self._reclaimed: set[str] = set()
+        self._leaving: set[str] = set()  # told to stop in good order
         self._actions = {fault.action for fault in scenario.faults}
         self._folders = {name: Folder(Path(self._dir(name)), Random(f"{seed} {name}")) for name in self.nodes}
         self._on_folders: dict[str, set[Action]] = {}
@@ -64,10 +66,24 @@ class Pool:
     def entries(self) -> list[NodeEntry]:
         return [
             NodeEntry(
-                n.name, n.role, n.campus, n.lab, self.slots(n.name), self.address(n.name), self._dir(n.name)
+                name,
+                node.role,
+                node.campus,
+                node.lab,
+                self.slots(name),
+                self.address(name),
+                self._dir(name),
+                self.is_erased(name),
             )
-            for n in self.nodes.values()
+            for name, node in self.nodes.items()
         ]
+
+    def is_erased(self, node: str) -> bool:
+        lab = self.nodes[node].lab
+        return bool(lab and self._labs[lab].erased)
+
+    def is_leaving(self, node: str) -> bool:
+        return node in self._leaving and self._processes[node].exit_code is None
 
     def slots(self, node: str) -> int:
         lab = self.nodes[node].lab
@@ -121,7 +137,7 @@ class Pool:
                 **({"relay_link": f"{campus.relay_link}B/s"} if campus.relay_link else {}),
                 "lab": [_lab_table(lab, knows_power) for lab in campus.labs],
             }
-            for campus in self._scenario.campuses
+            for campus in self._scenario.fleet.campuses
         ]
         file = self._folder / "fleet.toml"
         file.write_bytes(msgspec.toml.encode({"campus": campuses}))
@@ -138,6 +154,9 @@ class Pool:
         for name, actions in wanted.items():
             self._impose_on_folder(name, actions & ON_FOLDERS)
             self._impose_on(name, actions)
+            lengths = [each.until - each.at for each in outages.on(name) if each.action is Action.SHUT_DOWN]
+            if lengths and name in self._processes.keys() - self._leaving:
+                self._tell_to_stop(name, is_reboot=max(lengths) <= LONGEST_REBOOT_SECONDS)
         for name, actions in wanted.items():
             if Action.WIPE in actions:
                 self._erase_data(name)
@@ -149,9 +168,11 @@ class Pool:
     def crashes(self) -> dict[str, int]:
         """The exit codes of the nodes that have ended by themselves since the last call."""
         codes = {name: code for name, each in self._processes.items() if (code := each.exit_code) is not None}
+        crashes = {name: code for name, code in codes.items() if code or name not in self._leaving}
         for name in codes:
             del self._processes[name]
-        return codes
+            self._leaving.discard(name)
+        return crashes
 
     def errors(self) -> dict[str, str]:
         """The first unexpected error in each node's log that has one."""
@@ -195,8 +216,14 @@ class Pool:
                 self._processes[name].hit_vault(kill=Action.KILL_VAULT in actions)
         elif name in self._processes:
             self._processes[name].thaw()
-        else:
+        elif Action.SHUT_DOWN not in actions:
             self._start(name)
+
+    def _tell_to_stop(self, name: str, is_reboot: bool) -> None:
+        if is_reboot:
+            Layout(Path(self._dir(name))).rebooting.touch()
+        self._leaving.add(name)
+        self._processes[name].terminate()
 
     def _impose_on_folder(self, name: str, actions: set[Action]) -> None:
         folder, before = self._folders[name], self._on_folders.get(name, set())
@@ -269,6 +296,7 @@ class Pool:
     def _kill(self, name: str) -> None:
         if process := self._processes.pop(name, None):
             process.kill()
+            self._leaving.discard(name)
             self._dying[name] = process
 
     def _wait_until_gone(self, name: str) -> None:
@@ -336,10 +364,12 @@ def _lending(lab: LabEntry) -> list[str]:
     ]
 
 
-def _lab_table(lab: LabEntry, knows_power: bool) -> dict[str, str]:
-    table = {"name": lab.name, "link": f"{lab.link}B/s"}
+def _lab_table(lab: LabEntry, knows_power: bool) -> dict[str, str | bool]:
+    table: dict[str, str | bool] = {"name": lab.name, "link": f"{lab.link}B/s"}
     if lab.power and knows_power:
         table["power"] = lab.power
+    if lab.erased:
+        table["erased"] = True
     if lab.closes is not None:
         table["closes"] = time.strftime("%H:%M:%S", time.gmtime((time.time() + lab.closes) % DAY))
     return table

@@ -56,6 +56,9 @@ class NodeProcess:
             if "tidepool.relay" in _read(f"/proc/{pid}/cmdline").split("\0"):
                 _send(pid, signal.SIGKILL)
 
+    def terminate(self) -> None:
+        self._process.terminate()
+
     def thaw(self) -> None:
         frozen, self._frozen = self._frozen, []
         wake(frozen)

@@ -6,7 +6,7 @@ from random import Random
 
 from msgspec.structs import replace
 
-from drills.scenario import Action, Group, Scenario
+from drills.scenario import LONGEST_REBOOT_SECONDS, Action, Group, Scenario
 from drills.simulator.clock import Clock
 from drills.simulator.costs import Costs
 from drills.simulator.desktop import Desktop
@@ -24,7 +24,6 @@ from tidepool.policy.liveness import CHECK_SECONDS
 RESET_SECONDS = 0.03  # to notice a broken connection
 SEARCH_SECONDS = (0.4, 4.0)  # for a host to find its campus's new controller
 USUAL_STOP_SECONDS = 20.0  # of an orderly outage. An agent that takes longer puts off its machine's boot.
-LONGEST_REBOOT_SECONDS = 900.0  # a longer outage is a machine that was switched off
 STAYS_ON = frozenset({Action.SLOW, Action.PAUSE, Action.RECLAIM, Action.CUT_OFF})
 
 

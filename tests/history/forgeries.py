@@ -7,6 +7,7 @@ from drills.history import (
     borders,
     dependencies,
     disruption,
+    lines,
     links,
     output,
     reach,
@@ -20,8 +21,10 @@ from drills.history import (
 from drills.history.testimony import (
     AskedSave,
     Attempt,
+    Fate,
     Gathered,
     Marked,
+    Notified,
     ReadBack,
     Refusal,
     Resumed,
@@ -72,6 +75,7 @@ from tests.history.sound_run import (
     decayed,
     drained,
     empty_after_a_cut,
+    erased,
     fault,
     heads,
     held,
@@ -87,6 +91,7 @@ from tests.history.sound_run import (
     second_instance,
     shelved,
     sound_run,
+    spooled,
     status,
     stock,
     unchanged,
@@ -102,6 +107,18 @@ REVOKED = Revoked("eve", True, False, ["user.add", "token.issue", "token.revoke"
 MARKED = Marked(["8", "9"], ["south"], ["mark"], "", at=9)
 
 FORGERIES = {
+    lines.only_adopted_instances_commit: [spooled(host="b2")],
+    lines.a_reclaim_or_a_reboot_repeats_no_step: [spooled(20.1), spooled(20.1, action=Action.SHUT_DOWN)],
+    lines.the_end_is_the_committed_lines: [
+        spooled() | {"fate": Fate("1", *end, at=33)}
+        for end in (("failed", 3, None), ("succeeded", 0, "another line\n"), ("succeeded", 0, None))
+    ],
+    lines.only_the_committed_end_is_notified: [
+        spooled() | {"notice": None},
+        spooled() | {"notice": Notified("1.end", "1", "succeeded", "", at=25)},
+        spooled() | {"trial's": Notified("1.early", "1", "failed", "exited with code 3", at=31)},
+    ],
+    lines.a_save_outlasts_a_reboot_of_all: [erased("b1", "c1")],
     borders.restricted_bytes_stay_on_their_campuses: [
         {"marked": MARKED, "seen": Sighting("a1", where, what, at=5)}
         for where, what in (("disk", "mark"), ("memory", "mark"), ("log", "9"), ("relay ", "8"))
@@ -326,7 +343,7 @@ FORGERIES = {
         *(called(f"promises-{name}-snapshots") for name in ("storm", "power-off", "stampede")),
         *(
             called(f"promises-{name}")
-            for name in ("vaults", "frozen", "holds", "decay", "long-cut", "restricted")
+            for name in ("vaults", "frozen", "holds", "decay", "long-cut", "restricted", "reboots", "islands")
         ),
         called("promises-deposed"),
         called("promises-rescues") | rescue(saved_at=5),

@@ -12,8 +12,11 @@ from drills.history.testimony import (
     Copy,
     Decay,
     Drain,
+    Fate,
     Hold,
     Listing,
+    Notified,
+    Printed,
     Rot,
     Shelved,
     Stock,
@@ -301,3 +304,25 @@ OLDER_MEMORY = UNCHANGED | {"stdout": b"".join(_FIRST_LINES[:3] + _REDONE["stdou
 OLDER_MEMORY_AND_OUTPUT = _REDONE | UNREAD
 # Epoch 1 runs on after checkpoint 2, and its work is committed once epoch 2 has the job. The chain is whole.
 STALE_COMMIT = unchanged(1.1, 1.2, 1.4, 6.0, 6.2, 22.2)
+
+
+def spooled(*lost, host="d1", action=Action.RECLAIM):
+    """What both instances printed. The first also printed a line at each of those times, which was lost."""
+    texts = [f"step job=1 code=0 time={at}" for at in (1.1, 1.2, 19.9, 21.5, 22, 22.2)]
+    lines = [line.decode() for line in chained(texts)]
+    thrown_away = "".join(f"step job=1 time={at} link\n" for at in lost)
+    return {
+        "stdout": "".join(lines).encode(),
+        "leader dies": None,
+        "runner dies": fault(20, action, "a1"),
+        "first spool": Printed("a1", 0, "".join(lines[:3]) + thrown_away, at=21),
+        "second spool": Printed(host, 1, "".join(lines[3:]), at=23),
+        "fate": Fate("1", "succeeded", 0, lines[-1], at=33),
+        "notice": Notified("1.end", "1", "succeeded", "", at=31),
+    }
+
+
+def erased(*hosts):
+    begin = sound_run()["begin"]
+    nodes = [structs.replace(node, is_erased=node.name in hosts) for node in begin.nodes]
+    return {"begin": structs.replace(begin, nodes=nodes)}

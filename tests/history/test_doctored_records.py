@@ -6,7 +6,7 @@ import pytest
 from click.testing import CliRunner
 from msgspec import json, structs
 
-from drills.history import disruption, saved
+from drills.history import disruption, lines, saved
 from drills.history.__main__ import main
 from drills.history.checks import PROMISES, breaches
 from drills.history.testimony import (
@@ -51,6 +51,7 @@ from tests.history.sound_run import (
     copy_on,
     decayed,
     empty_after_a_cut,
+    erased,
     evidence,
     fault,
     held,
@@ -62,6 +63,7 @@ from tests.history.sound_run import (
     rotted,
     runner_had,
     shelved,
+    spooled,
     status,
     stock,
     unchanged,
@@ -136,6 +138,13 @@ def test_a_sound_run_passes(changes):
 def test_a_job_that_prints_no_sign_of_a_restore_is_judged_though_its_history_looks_sound(changes, caught_by):
     found = {check.__name__ for check in breaches(evidence(changes))}
     assert caught_by in found if caught_by else not found
+
+
+@pytest.mark.parametrize(
+    "changes", [spooled(), spooled(action=Action.SHUT_DOWN), spooled(20.1, action=Action.KILL), erased("b1")]
+)
+def test_sound_departures_pass(changes):
+    assert not [check for check in breaches(evidence(changes)) if check.__module__ == lines.__name__]
 
 
 def test_every_check_has_a_forgery():
