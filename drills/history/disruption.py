@@ -7,7 +7,7 @@ from itertools import pairwise
 
 from drills.history.evidence import DEATHS, Evidence, Outage, holders_of
 from drills.history.sharing import departures
-from drills.history.testimony import Attempt, Hold
+from drills.history.testimony import Attempt, Fate, Hold
 from drills.record import Json, Probe, Submit
 from drills.scenario import ON_VAULTS, Action
 from tidepool.host.core.stops import MOVING_INTO_MEMORY
@@ -111,12 +111,14 @@ def no_healthy_job_is_interrupted(run: Evidence) -> Iterator[str]:
     Or it moved: to give its slot to a job that was waiting for one, into memory, or off a shared host.
     """
     moved = [*_exchanges(run), *_moves_into_memory(run), *departures(run)]
+    fickle = {each.job for each in run.every(Fate)}  # these fail by chance, and are tried again
     for job, instances in run.instances.items():
         for instance in instances[:-1]:
             host, ended = instance["host"], instance["ended_at"]
             if not (
                 any(_explains(run, fault, instance) for fault in run.outages_of(host))
                 or run.is_damaged(host, job, ended - _UNREAD_SECONDS - _AFTERMATH_SECONDS, ended)
+                or (job in fickle and instance["exit_code"])
                 or _was_held(run, job, instance)
                 or any(instance is each for each in moved)
             ):

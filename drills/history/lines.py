@@ -22,6 +22,7 @@ class Spool:
     job: str
     kept: list[float] = field(default_factory=list)
     lost: list[float] = field(default_factory=list)
+    repeated: list[float] = field(default_factory=list)  # of those, the steps that were done again later
 
     @property
     def span(self) -> tuple[float, float]:
@@ -31,13 +32,17 @@ class Spool:
 def spools(run: Evidence) -> list[Spool]:
     """Of the jobs that ended."""
     committed = {job: {f"{line.text} {line.link}" for line in lines} for job, lines in run.lines.items()}
+    done = {(job, line.facts.get("step")): line for job, lines in run.lines.items() for line in lines}
     found: dict[int, Spool] = {}
     for each in run.every(Printed):
         for line in each.text.splitlines():
             facts = dict(word.partition("=")[::2] for word in line.split())
             if (job := facts.get("job", "")) in committed:
                 spool = found.setdefault(each.file, Spool(each.host, job))
-                (spool.kept if line in committed[job] else spool.lost).append(float(facts["time"]))
+                at, final = float(facts["time"]), done.get((job, facts["step"]))
+                (spool.kept if line in committed[job] else spool.lost).append(at)
+                if final and float(final.facts["time"]) > at:
+                    spool.repeated.append(at)
     return list(found.values())
 
 
@@ -58,23 +63,24 @@ def only_adopted_instances_commit(run: Evidence) -> Iterator[str]:
 
 def a_reclaim_or_a_reboot_repeats_no_step(run: Evidence) -> Iterator[str]:
     for spool, fault in gentle_stops(run):
-        if spool.lost:
+        if spool.repeated:
             yield (
-                f"job {spool.job} lost {len(spool.lost)} steps, from {run.when(min(spool.lost))}, "
-                f"to the {fault.action} of {spool.host} at {run.when(fault.begins)}"
+                f"job {spool.job} repeated {len(spool.repeated)} steps, from {run.when(spool.repeated[0])}, "
+                f"after the {fault.action} of {spool.host} at {run.when(fault.begins)}"
             )
 
 
 def gentle_stops(run: Evidence) -> Iterator[tuple[Spool, Outage]]:
     """Each instance that a reclaim or a shutdown met, and whose work nothing else put in danger.
 
-    One that ran beside another of its job was a guess, and either may be discarded.
+    One that ran beside another of its job was a guess, and either may be discarded. So may one that failed.
     """
     harsh = [each for each in run.outages if each.action not in GENTLE and each.cause != ERASED]
     for job, own in grouped(spools(run), lambda spool: spool.job).items():
         kept = [at for spool in own for at in spool.kept]
         orders = [each.sent for each in run.every(Hold) if each.job == job]
         orders += [each.at for each in run.every(Cancelled) if each.job == job]
+        orders += [each["ended_at"] for each in run.instances.get(job, ()) if each.get("exit_code")]
         for spool in own:
             began, stopped = spool.span
             faults = (each for each in run.outages_of(spool.host) if each.action in GENTLE)
@@ -104,8 +110,8 @@ def the_end_is_the_committed_lines(run: Evidence) -> Iterator[str]:
             lines = run.lines.get(fate.job)
             code = int(lines[-1].facts["code"]) if lines else None
             result = f"{lines[-1].text} {lines[-1].link}\n" if lines else None
-            is_right = fate.result == result or (code and fate.result is None)
-            if (fate.state, fate.exit_code) != ("failed" if code else "succeeded", code) or not is_right:
+            expected = ("failed", code, None) if code else ("succeeded", code, result)
+            if (fate.state, fate.exit_code, fate.result) != expected:
                 yield f"job {fate.job} is {fate.state} ({fate.exit_code}, {fate.result!r}) after {result!r}"
 
 

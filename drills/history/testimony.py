@@ -246,7 +246,7 @@ class Fate(Entry, frozen=True):
     job: str
     state: str
     exit_code: int | None
-    result: str | None  # which should be its last line
+    result: str | None  # of one that succeeded, which should be its last line
 
 
 class Notified(Entry, frozen=True):

@@ -308,9 +308,9 @@ STALE_COMMIT = unchanged(1.1, 1.2, 1.4, 6.0, 6.2, 22.2)
 
 def spooled(*lost, host="d1", action=Action.RECLAIM):
     """What both instances printed. The first also printed a line at each of those times, which was lost."""
-    texts = [f"step job=1 code=0 time={at}" for at in (1.1, 1.2, 19.9, 21.5, 22, 22.2)]
+    texts = [f"step job=1 step={n} code=0 time={at}" for n, at in enumerate((1.1, 1.2, 19.9, 21.5, 22, 22.2))]
     lines = [line.decode() for line in chained(texts)]
-    thrown_away = "".join(f"step job=1 time={at} link\n" for at in lost)
+    thrown_away = "".join(f"step job=1 step=3 time={at} link\n" for at in lost)
     return {
         "stdout": "".join(lines).encode(),
         "leader dies": None,

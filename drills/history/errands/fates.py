@@ -86,7 +86,7 @@ def _see_through(scene: Scene, pool: Client, chance: Random) -> None:
             verb = ""
         time.sleep(_LOOK_SECONDS)
     scene.note(History(job, msgspec.json.decode(msgspec.json.encode(pool.history(job).instances))))
-    result = pool.read(job, standard.RESULT.name).decode() if view.results else None
+    result = pool.read(job, standard.RESULT.name).decode() if view.state == "succeeded" else None
     scene.note(Fate(job, view.state, view.exit_code, result))
     if view.is_over:
         (folder := scene.folder / "jobs" / job).mkdir(parents=True)
