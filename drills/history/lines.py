@@ -4,6 +4,7 @@ import math
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 
+from drills.history.disruption import KEPT_SECONDS
 from drills.history.evidence import Evidence, Outage, grouped, holders_of
 from drills.history.testimony import Cancelled, Fate, Hold, MetParked, Notified, Printed
 from drills.record import ERASED
@@ -75,7 +76,7 @@ def gentle_stops(run: Evidence) -> Iterator[tuple[Spool, Outage]]:
 
     One that ran beside another of its job was a guess, and either may be discarded. So may one that failed.
     """
-    harsh = [each for each in run.outages if each.action not in GENTLE and each.cause != ERASED]
+    harsh = [each for each in run.outages if not _is_gentle(run, each)]
     for job, own in grouped(spools(run), lambda spool: spool.job).items():
         kept = [at for spool in own for at in spool.kept]
         orders = [each.sent for each in run.every(Hold) if each.job == job]
@@ -94,6 +95,13 @@ def gentle_stops(run: Evidence) -> Iterator[tuple[Spool, Outage]]:
                 or any(since < at < safe_at for at in orders)
             ):
                 yield spool, fault
+
+
+def _is_gentle(run: Evidence, fault: Outage) -> bool:
+    """A campus keeps its jobs through a short cut."""
+    is_campus = fault.action is Action.CUT_OFF and fault.cause == run.nodes[fault.nodes[0]].campus
+    is_kept = is_campus and fault.ends - fault.begins < KEPT_SECONDS
+    return fault.action in GENTLE or fault.cause == ERASED or is_kept
 
 
 def _saved_after(run: Evidence, job: str, moment: float) -> float:

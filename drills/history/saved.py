@@ -27,13 +27,16 @@ _STOPS = (*DEATHS, Action.PAUSE, Action.CUT_OFF)  # under which a host receives 
 
 
 def two_labs_hold_each_save(run: Evidence) -> Iterator[str]:
-    """Besides the host that saved it, which may become a holder only once it has stopped running the job."""
+    """Besides the host that saved it, which may become a holder only once it has stopped running the job.
+
+    A save that adopts a trial must leave out the trial's host, and not the one that made its draft.
+    """
     for job, statuses in run.statuses.items():
         suspects = {host for each in statuses for host in holders_of(each)} | run.damaged_hosts(job)
         for status in filter(has_a_save, statuses):
             number, holders = status.view["saved_checkpoint"], holders_of(status)
             holders |= {host for host in suspects - holders if _harmed(run, host, status, status.at)}
-            saver, epoch = run.saver(job, number)
+            saver, epoch = _runner_at_commit(run, job, number)
             is_first = status is run.saves[job][number]
             if is_first and _span_two_labs(run, holders) and _took_over(run, status):
                 holders.add(status.view["host"])
@@ -44,6 +47,16 @@ def two_labs_hold_each_save(run: Evidence) -> Iterator[str]:
                     f"job {job} shows checkpoint {number} at {run.when(status.at)}, "
                     f"held away from its runner only by {sorted(holders)}"
                 )
+
+
+def _runner_at_commit(run: Evidence, job: str, number: int) -> tuple[str, int]:
+    saver, saved_at = run.saver(job, number), run.saves[job][number].view["saved_at"]
+    trials = [
+        (each["host"], each["epoch"])
+        for each in run.instances.get(job, ())
+        if each.get("from_draft") and each["resumed_from"] == number and each["started_at"] < saved_at
+    ]
+    return trials[-1] if trials else saver
 
 
 def _span_two_labs(run: Evidence, hosts: set[str]) -> bool:

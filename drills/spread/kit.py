@@ -15,7 +15,16 @@ from msgspec import Struct, field, structs
 
 from drills.real.api import DrillError
 from drills.record import NodeEntry
-from drills.scenario import ON_FOLDERS, ON_NETWORK, ON_VAULTS, Firewalls, Group, Scenario, read_scenario
+from drills.scenario import (
+    AMBUSHES,
+    ON_FOLDERS,
+    ON_NETWORK,
+    ON_VAULTS,
+    Firewalls,
+    Group,
+    Scenario,
+    read_scenario,
+)
 from tidepool.client.deployment import ADMIN_FILE, admin_config, init_pool
 from tidepool.config.reader import read_toml
 from tidepool.durable import write_file
@@ -107,7 +116,7 @@ def prepare(scenario_file: Path, layout_file: Path, seed: int, folder: Path) -> 
     if any(fault.target in (Group.RUNNER, Group.HOLDERS) for fault in kit.scenario.faults):
         raise DrillError("No machine knows a job's runner or holders. Aim those faults at hosts or labs.")
     if any(
-        fault.target == Group.FOLLOWER or fault.action in ON_VAULTS | ON_FOLDERS
+        fault.target in (Group.FOLLOWER, *AMBUSHES) or fault.action in ON_VAULTS | ON_FOLDERS
         for fault in kit.scenario.faults
     ):
         raise DrillError(

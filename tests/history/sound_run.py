@@ -326,3 +326,12 @@ def erased(*hosts):
     begin = sound_run()["begin"]
     nodes = [structs.replace(node, is_erased=node.name in hosts) for node in begin.nodes]
     return {"begin": structs.replace(begin, nodes=nodes)}
+
+
+def adopted_with(*hosts):
+    """Checkpoint 2 is a1's draft, and is saved only once d1 runs from it on trial."""
+    trial = instance(2, "d1", 2, 3) | {"from_draft": True}
+    return {
+        "history": History("1", [instance(1, "a1", 0, 1), trial], at=32),
+        "second save": status(22, 2, epoch=2, holders=[{"host": host} for host in hosts]),
+    }

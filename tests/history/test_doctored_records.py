@@ -42,6 +42,7 @@ from tests.history.sound_run import (
     UNCHANGED,
     UNREAD,
     UPKEEP,
+    adopted_with,
     called,
     campus_cut,
     carried,
@@ -145,6 +146,10 @@ def test_a_job_that_prints_no_sign_of_a_restore_is_judged_though_its_history_loo
 )
 def test_sound_departures_pass(changes):
     assert not [check for check in breaches(evidence(changes)) if check.__module__ == lines.__name__]
+
+
+def test_the_host_that_made_a_trials_draft_may_hold_it():
+    assert saved.two_labs_hold_each_save not in breaches(evidence(adopted_with("a1", "b1")))
 
 
 def test_every_check_has_a_forgery():

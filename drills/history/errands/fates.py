@@ -22,6 +22,7 @@ from tidepool.client import Client, JobSpec, TidepoolError
 
 _USERS, _STEPS = 4, (40, 120)
 _LOOK_SECONDS, _LONGEST_HOLD_SECONDS, _NOTICE_SECONDS = 0.25, 15.0, 10.0
+_DRAIN_SECONDS = 120.0
 _PROGRAMS = [Path(standard.__file__), Path(standard.__file__).with_name("fickle.py")]
 
 
@@ -77,7 +78,7 @@ def _see_through(scene: Scene, pool: Client, chance: Random) -> None:
         sent, view = time.time(), pool.status(job)
         shown = {each: getattr(view, each) for each in view.__struct_fields__}
         scene.note(Status(sent, job, msgspec.json.decode(msgspec.json.encode(shown))))
-        if view.is_over or scene.ending.is_set():
+        if view.is_over or (scene.ending.is_set() and scene.seconds_left < -_DRAIN_SECONDS):
             break
         if verb and any(Path(host.dir, "data", "parked", job).exists() for host in scene.nodes("host")):
             scene.note(MetParked(job, verb))
