@@ -74,7 +74,7 @@ def a_reclaim_or_a_reboot_repeats_no_step(run: Evidence) -> Iterator[str]:
 def gentle_stops(run: Evidence) -> Iterator[tuple[Spool, Outage]]:
     """Each instance that a reclaim or a shutdown met, and whose work nothing else put in danger.
 
-    One that ran beside another of its job was a guess, and either may be discarded. So may one that failed.
+    One that ran beside another of its job may have lost to it. One that failed is tried again.
     """
     harsh = [each for each in run.outages if not _is_gentle(run, each)]
     for job, own in grouped(spools(run), lambda spool: spool.job).items():
@@ -86,11 +86,12 @@ def gentle_stops(run: Evidence) -> Iterator[tuple[Spool, Outage]]:
             began, stopped = spool.span
             faults = (each for each in run.outages_of(spool.host) if each.action in GENTLE)
             fault = next((e for e in faults if e.overlaps(stopped, stopped + _AFTERMATH_SECONDS)), None)
-            is_rival = any(e is not spool and e.span[0] < stopped and began < e.span[1] for e in own)
+            rivals = [e for e in own if e is not spool and e.span[0] < stopped and began < e.span[1]]
+            is_beaten = any(each.kept or not spool.kept for each in rivals)
             since = min(spool.lost, default=stopped) - _AFTERMATH_SECONDS
             safe_at = _saved_after(run, job, min((at for at in kept if at > stopped), default=math.inf))
             if fault and not (
-                is_rival
+                is_beaten
                 or any(each.overlaps(since, safe_at) for each in harsh)
                 or any(since < at < safe_at for at in orders)
             ):

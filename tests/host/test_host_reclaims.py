@@ -179,9 +179,7 @@ for step in (int, priority.lower, priority.restore):
     assert (low, after) == (f"{19 if os.geteuid() == 0 else own} idle {own}", before)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="9660: the job may have been signalled"
-)
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="9660: the job may have been signalled")
 @pytest.mark.parametrize("case", ["reclaim, then stop", "stop, then reclaim", "stop, then end"])
 def test_a_stop_that_meets_a_reclaim_or_the_jobs_end_loses_no_work(case):
     host, stop = Script().run(), events.Leaving(events.Going.REBOOT)
