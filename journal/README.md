@@ -44,7 +44,7 @@ These are records of their time. [The manual](../README.md#the-manual) describes
 | | [real-programs](real-programs.md) | Whether GROMACS, LAMMPS, R, Java and MPI resume to the same bytes |
 | | [check](check.md) | Whether a job resumes, before it is submitted |
 | Snapshots | [snapshot-engine](snapshot-engine.md), [snapshot-guards](snapshot-guards.md) | CRIU inside the sandbox, and each edit's reason; what is kept, declined or refused |
-| | [snapshot-identity](snapshot-identity.md), [snapshot-platforms](snapshot-platforms.md) | Inodes, listings and clocks after a restore; unlike packages, CPUs and kernels |
+| | [snapshot-identity](snapshot-identity.md), [full-speed](full-speed.md), [snapshot-platforms](snapshot-platforms.md) | Inodes, listings and clocks after a restore, and what they cost; unlike packages, CPUs and kernels |
 | | [common-cpu-class](common-cpu-class.md) | Why jobs are not shown one CPU class, and why vendors are kept apart |
 | | [unchanged-programs](unchanged-programs.md) | What real programs and test suites found in snapshots |
 | Host | [host-agent](host-agent.md), [sandbox](sandbox.md), [outside-signals](outside-signals.md), [safe-hosts](safe-hosts.md), [unseen-checkpoints](unseen-checkpoints.md), [checkpoint-signal](checkpoint-signal.md), [seen-machine](seen-machine.md), [watching](watching.md), [idle-priority](idle-priority.md), [sandbox-start](sandbox-start.md), [passing-offers](passing-offers.md), [hidden-exits](hidden-exits.md), [all-processes-end](all-processes-end.md), [virtual-machines](virtual-machines.md) | Running a job |

@@ -60,3 +60,18 @@ async def test_a_listener_that_prefers_multipath_tcp_gets_plain_tcp_and_is_saved
 try: server = socket.socket(proto=262)
 except OSError: server = socket.socket()
 server.listen(); move()""")
+
+
+REFUSED = """
+import ctypes, errno, socket
+libc = ctypes.CDLL(None, use_errno=True)
+def error_of(*call): return errno.errorcode[ctypes.get_errno()] if libc.syscall(*call) < 0 else "done"
+for _ in range(2):
+    print(error_of(250, 0, -3, 1), error_of(157, 26, 1), error_of(41, 2, 1, 262), error_of(238, 99, 0, 0))
+    if not _: move()
+"""
+
+
+async def test_what_is_refused_stays_so_after_a_restore(moved):
+    """These are keyctl, a prctl that the shim's filter judges too, a multipath socket, and set_mempolicy."""
+    assert await moved(REFUSED) == "ENOSYS EINVAL EPROTONOSUPPORT done\n" * 2

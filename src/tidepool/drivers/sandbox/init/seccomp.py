@@ -42,7 +42,7 @@ _SECCOMP, _GETTID, _TIMER_CREATE, _TIMER_SET, NATIVE, COMPATIBLE = {
 }[os.uname().machine]
 LOAD, AND, IF_EQUAL, IF_ABOVE, IF_AT_LEAST, IF_ANY_BIT = 0x20, 0x54, 0x15, 0x25, 0x35, 0x45
 NUMBER, ARCHITECTURE, ARGUMENTS = 0, 4, 16  # offsets to load from
-_RETURN = 0x06
+JUMP, _RETURN = 0x05, 0x06
 _SET_MODE_FILTER = 1
 _SPEC_ALLOW, _NEW_LISTENER = 4, 8
 _WAIT_KILLABLE = 32  # once a call has been taken up, no signal repeats it. From Linux 5.19.
@@ -165,9 +165,14 @@ def show(watchers: "list[Watcher]", notification: "Notification") -> None:
             watcher.note(thread, number, arguments)
 
 
-def install(all_rules: "list[Rules]") -> int:
-    """For this thread and its descendants, which can have only one listener. Returns that."""
-    code = step(LOAD, ARCHITECTURE)
+def install(all_rules: "list[Rules]", first: bytes = b"") -> int:
+    """For this thread and its descendants, which can have only one listener. Returns that.
+
+    The rules judge what the filter `first` allows. Each further filter would cost every call that they judge.
+    """
+    own = [first[at : at + 8] for at in range(0, len(first), 8)]
+    code = b"".join(step(JUMP, len(own) - at) if each == ALLOW else each for at, each in enumerate(own, 1))
+    code += step(LOAD, ARCHITECTURE)
     for architecture in (NATIVE, COMPATIBLE):
         cases = b"".join(_case(*case) for rules in all_rules for case in rules.get(architecture, {}).items())
         code += _case(architecture, step(LOAD, NUMBER) + cases + ALLOW)

@@ -17,6 +17,7 @@ from tidepool.drivers.snapshot.identity.layout import CODE_SIZE, ENGINE_COOKIE, 
 from tidepool.drivers.snapshot.identity.places import Places
 from tidepool.drivers.snapshot.identity.shim import Shim
 from tidepool.drivers.snapshot.identity.worker import Worker
+from tidepool.drivers.snapshot.init import refusals
 from tidepool.drivers.snapshot.init.job import fields
 from tidepool.drivers.snapshot.layout import DIVERTER
 
@@ -27,7 +28,6 @@ if TYPE_CHECKING:
 _IS_WAITING, _WAKE_ON_ONE_CPU = 0x40082102, 0x40082104
 _SIGCHLD, _NOT_FOR_STOPS = 17, 1
 _ADDRESS = 8  # of the caller, for a filter to load
-_JUMP = 0x05
 _SIGACTION = 13
 _ABSOLUTE = 1
 _SET_FS = 0x1002  # see engine/shim/raw_clock.c
@@ -97,7 +97,7 @@ def _rules(place: int, shifts_raw_clock: bool) -> dict[int, bytes]:
     rules: dict[int, bytes] = {}
     following = 0  # each jumps to the last one's end, or the filter would be too long for its other jumps
     for number, exception in exceptions.items():
-        rules[number] = exception + (step(_JUMP, following) if rules else callers + NOTIFY)
+        rules[number] = exception + (step(seccomp.JUMP, following) if rules else callers + NOTIFY)
         following += len(exception) // 8 + 1 + (len(rules) > 1)
     return dict(reversed(rules.items()))
 
@@ -105,14 +105,15 @@ def _rules(place: int, shifts_raw_clock: bool) -> dict[int, bytes]:
 def listen(
     shim: Shim, places: Places, watchers: "list[seccomp.Watcher]", exits: Exits, shifts_raw_clock: bool
 ) -> "Callable[[Callable[[], int]], int]":
-    """Returns what starts a process under the filter. The rest of process 1 stays free of it."""
+    """Returns what starts a process under the filter, which has the refusals too. The rest of process 1 stays free."""
     rules, filtered, exposed = (
         {seccomp.NATIVE: _rules(shim.place(), shifts_raw_clock)},
         Worker(),
         Exposed(exits),
     )
     watchers = [*watchers, exposed]
-    listener = filtered.begin(lambda: seccomp.install([rules, *(each.rules for each in watchers)]))()
+    all_rules = [rules, *(each.rules for each in watchers)]
+    listener = filtered.begin(lambda: seccomp.install(all_rules, refusals.code()))()
     seccomp.libc.ioctl(listener, ctypes.c_ulong(_WAKE_ON_ONE_CPU), 1)  # from Linux 6.6
     seccomp.libc.syscall(_SIGACTION, _SIGCHLD, struct.pack("4Q", 0, _NOT_FOR_STOPS, 0, 0), None, 8)
     seccomp.start_vital(Traps(listener, shim, places, exposed).serve, rules, watchers)

@@ -163,11 +163,11 @@ def main(
             identity.note_clocks(snapshots.record_of(identity))
             identity.mount_table()
         keep_only(privileges.FOR_ENGINE)
-        refusals.install()
         sleeper.start()
         allocations = Allocations(disk, init.end)
         watchers: list[seccomp.Watcher] = [exits, allocations, init.IDLE_DISK]
         if first_pid:
+            refusals.install()
             extended_attributes.take_up(snapshots.image)
             exits.call_offs.first_pid = first_pid
             seccomp.listen(watchers, exits)
@@ -176,8 +176,10 @@ def main(
         else:
             init.withdraw()
             watchers += snapshots.watchers()
+            filtered = traps.listen(identity.shim, identity.places, watchers, exits, bool(identity.raw_shift))
+            refusals.install()  # only now, so that the job has one filter
             snapshots.restore(
-                traps.listen(identity.shim, identity.places, watchers, exits, bool(identity.raw_shift)),
+                filtered,
                 partial(init.end, "rehearsed") if rehearses else partial(await_epoch, environment),
             )
     except criu.Crashed as error:

@@ -40,7 +40,7 @@ _MISSING = {
 }
 _LAST_CALL = 468
 _SKIPPED = 0xFFFF_FFFF  # by a tracer, whose registers a refusal would overwrite
-_STATS = (4, 6, 5, 332, 262)  # first, since after a restore the kernel runs every filter for them
+_STATS = (4, 6, 5, 332, 262)  # first, since after a restore the kernel runs the filter for them
 _MADVISE, _LAST_ADVICE = 28, 25
 _SET_MEMORY_POLICY = (237, 238, 450)  # they do nothing, since the next host has other NUMA nodes
 _GETGROUPS = 115  # it finds none, since the agent's have no numbers here, and the next has others
@@ -80,8 +80,7 @@ def _socket_options() -> bytes:
     return code + ALLOW
 
 
-def install() -> None:
-    """For this process, which must have one thread, and all that it starts."""
+def code() -> bytes:
     rules = {
         _MADVISE: _options(2, [], _LAST_ADVICE),
         _FCNTL: _options(1, [fcntl.F_SETLEASE, fcntl.F_NOTIFY], fcntl.F_GET_SEALS),
@@ -95,7 +94,11 @@ def install() -> None:
     }
     native = step(LOAD, NUMBER) + _if_any(_STATS, ALLOW) + b"".join(_if(*rule) for rule in rules.items())
     native += _if(_SKIPPED, ALLOW) + _if(_LAST_CALL, refusal(errno.ENOSYS), IF_ABOVE) + ALLOW
-    code = step(LOAD, ARCHITECTURE) + step(IF_EQUAL, NATIVE, 1) + ALLOW + native
-    steps = ctypes.create_string_buffer(code)
-    program = struct.pack("HP", len(code) // 8, ctypes.addressof(steps))
+    return step(LOAD, ARCHITECTURE) + step(IF_EQUAL, NATIVE, 1) + ALLOW + native
+
+
+def install() -> None:
+    """For this thread and all that it starts."""
+    steps = ctypes.create_string_buffer(whole := code())
+    program = struct.pack("HP", len(whole) // 8, ctypes.addressof(steps))
     checked(libc.syscall(_SECCOMP, _SET_MODE_FILTER, _SPEC_ALLOW, program))

@@ -1,0 +1,82 @@
+# A restored job's speed
+
+After one night nearly every job is a restored one. Against the same program outside, `drills.bench.real_programs slowdown` gave 11 to 18% for a loop of `stat`,
+and 110 to 124% for a pipeline of brief programs, which lost 38 to 40% even before a restore. The targets are 3% and 10%. **Both are still missed after a restore.**
+[The shim's design](snapshot-identity.md) stays.
+
+All runs are real, on four cores of a Xeon VM at a load of 45 to 60, which other work shared. Sandboxes of each version stayed up, and took turns with the run outside.
+A cell is the median of 15 or 21 such turns, in CPU time with process 1's. The same cell moved by up to 20 points from run to run, so we went by timelines
+(`perf record -e raw_syscalls:sys_enter,exceptions:page_fault_user`), profiles' shares and process 1's own time.
+
+## The loss before a restore was the benchmark's
+
+We suspected the namespaces or the filters. But a job has `LANG=C.UTF-8`, and the run outside had no locale, so each program inside opened and mapped 14 more files.
+With the same variables on both sides the pipeline lost -1 to 1% before a restore. The benchmark now sets `LANG` outside, so **its figures do not compare with earlier ones**.
+A user who has no locale outside does pay that.
+
+One loss was ours. The sandbox's `sitecustomize` imported `importlib.util`, and with it `contextlib`, `functools` and `collections`, in every Python.
+
+## One start of `sort`, after a restore
+
+| Step | µs, under tracing | Since |
+|---|--:|---|
+| The first trap: process 1 checks the page through `/proc` and writes the lead | 60 | The same |
+| The second: it copies the shim | 30 | The same |
+| Dropping the lead, and mapping the table | 32 | The same |
+| Rewriting the loader; the C library | 35; 55 | Fewer probes |
+| 15 faults in the table and the shim's state | 45 | 7 |
+| **A third trap, with tracing, at `getrlimit`** | 125 | Gone |
+| On a host with another raw clock: **a fourth, at the loader's `arch_prctl`,** and a search of `/proc/self/maps` | 60 to 140, in process 1 alone | Gone |
+
+Those two places could never be rewritten, as an `xor` or a store stands between the call's number and the call. Both calls were added to the filter after the last tuning.
+The fourth is met on almost any real move between hosts, and by no benchmark on one machine. A scan of glibc 2.36, its loader and musl found one more such place, musl's `sigaction`.
+A test now counts a program's waits.
+
+## Changes
+
+| Change | Its own gain |
+|---|---|
+| A stub may hold those few other instructions | `sort` in a loop: +74% to +44% in one run, and +37% to +26% in another. Process 1's time fell from 320 to 150 µs a program. |
+| That, and the vDSO is found through `auxv` | With another raw clock, `sort` went from +46% to +17%, and process 1 from 380 to 150 µs. The two were not timed apart. |
+| Starts are sampled for each place. A program that came after the first 64 starts had needed 1,024 of its own to be listed. | A static Go program: process 1's time fell from 235 to 110 µs, and the loss from 23 to 35% to 6 to 10%. |
+| A file that the snapshot did not know is looked up among the devices, and not among all mounts | `stat` of a new file, in C: +65% to +37%, which is what an old file cost. No benchmark had that shape. |
+| A Bloom filter beside the table's header | 8 faults fewer for each start. In time, +26% to +22%, which is within the noise. |
+| A caller that we have just woken on our core is not taken for one that queued | Its second trap had moved it to another core, if the job ran at process 1's priority. Not timed. |
+| `stat` goes first in the shim, and makes its own call | None that could be measured. The shim's share of a loop in C went from 15 to 13%, of which 4.5 points are the kernel's return. |
+| **One filter,** with the refusals at its head, in place of two | The filters' share of Python's `stat` loop fell from 6.2 to 3.2%. In C, 28% over a fresh job became 21%. |
+| `sitecustomize` uses the import machinery that is loaded already | Python that starts programs and Pythons, before a restore: +16% to +5% |
+
+| Over the run outside, with all but the one filter | Before a restore | After: old | New |
+|---|--:|--:|--:|
+| Pipelines | +1% | +35% | +24% |
+| The same in elapsed time | +2% | +45% | +31% |
+| `sort`, one at a time | -7% | +54% | +18% |
+| A static Go program, likewise | -6% | +15% | +6% |
+| Python that starts programs | +5% | +24% | +15% |
+| `make` with a compiler | 0% | +1% | +7% |
+| `find` | -10% | 0% | -3% |
+| Python that calls `stat` | +7% | +29% | +23% |
+| C that calls it on a new file | +2% | +69% | +30% |
+
+A later run put Python's `stat` at 8 to 9% over a fresh job, with one filter or two. Its profile says about 6%: 3.4 in the shim and 2 to 3 in the filter.
+
+## The floor
+
+`exec` leaves a process no memory and no handler, so one trap is the least. Each new program then needs about 19 pages of its own (7 for the shim, its state, its stubs, and 9 or so
+of rewritten code) and three page tables. At 6 to 7 µs each to make and free here, with two trips of 30 and 60 µs, that is about 230 µs: 12% of `sort`, and more of a smaller program.
+We are at about 400. For `stat`, the one run of the filter is already 2 to 3% of Python's loop, since the kernel cannot cache a verdict that depends on the caller.
+
+## Not built
+
+| Design | Would gain | Why not |
+|---|--:|---|
+| Leave programs that start after the restore alone | All | Any of them can be handed an old inode number, or a restored process's id, and a filter cannot tell `git` from `sed`. |
+| Have the kernel give the old numbers | All | No call sets an inode number or a ctime. |
+| The lead opens and reads the shim itself, in one trip | 1% | An inherited filter of the job's own would judge those calls, and might kill it. |
+| Process 1 passes a descriptor, and the shim is mapped from it | 3% | Every snapshot would then hold a file that process 1 shares, and a full table of descriptors needs today's way too. |
+| A loader and a C library that are rewritten beforehand | Down to about 5% | The job would read other bytes from those files. It is the only way that we know to 10%. |
+
+## The empty job and the idle agent
+
+Neither was changed. An agent that has run nothing holds numpy, most likely for its proof of snapshots. Proving in a child would save 13 MiB, but only until the agent's first job or copy.
+[The floor of an empty job](sandbox-start.md) is unchanged too.
