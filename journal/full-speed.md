@@ -60,6 +60,10 @@ A test now counts a program's waits.
 
 A later run put Python's `stat` at 8 to 9% over a fresh job, with one filter or two. Its profile says about 6%: 3.4 in the shim and 2 to 3 in the filter.
 
+With the one filter, `drills.bench.slowdown --same-priority --pairs 7` gave these medians of elapsed time, before a restore and after: the pipeline +4 and +24%, brief Pythons +12 and +26%,
+`stat` -3 and +20%, and on a new file +23 and +46%. The quartiles of `stat` were 32 to 80 points apart. In `real_programs slowdown` the job gave way to the other work on its cores:
++22 and +30% for `stat`, and +168 and +50% for the pipeline. No run had a quiet machine.
+
 ## The floor
 
 `exec` leaves a process no memory and no handler, so one trap is the least. Each new program then needs about 19 pages of its own (7 for the shim, its state, its stubs, and 9 or so

@@ -105,7 +105,7 @@ def _rules(place: int, shifts_raw_clock: bool) -> dict[int, bytes]:
 def listen(
     shim: Shim, places: Places, watchers: "list[seccomp.Watcher]", exits: Exits, shifts_raw_clock: bool
 ) -> "Callable[[Callable[[], int]], int]":
-    """Returns what starts a process under the filter, which has the refusals too. The rest of process 1 stays free."""
+    """Returns what starts a process under the filter, refusals included. Process 1 stays free of it."""
     rules, filtered, exposed = (
         {seccomp.NATIVE: _rules(shim.place(), shifts_raw_clock)},
         Worker(),
