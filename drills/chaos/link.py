@@ -54,17 +54,21 @@ class Link:
 
     def review(self, parting: TurnAway | None = None) -> None:
         if self.is_connected and not self.serves_alone:
-            if self._search:
-                self._search.cancelled, self._search = True, None
+            self._end_search()
         elif self._search is None:
             self._alone_since = self._process.now
             self._search = self._process.spawn(self._keep_searching, parting)
+
+    def _end_search(self) -> None:
+        if self._search:
+            self._search.cancelled, self._search = True, None
 
     def settle_with(self, visit: "Visit") -> None:
         replaced, self._serving = self._serving, visit
         if replaced:
             replaced.end.abort()
         self._latest, self._suggested = visit.end.peer.process.node, ()
+        self._end_search()
         self.review()
 
     def part_with(self, visit: "Visit", parting: TurnAway) -> None:

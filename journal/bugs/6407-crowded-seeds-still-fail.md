@@ -83,3 +83,5 @@ Its rate swings between 0.9 and 9 MB/s, since its band never rises with its wait
 
 Later changes altered the course of crowded seed 2609, and it failed again. A job grew from 32 to 96 MiB just after a far holder with 72 MiB free was chosen. The old copy crossed for 55 s, and the holder then refused the capture.
 Such a holder is now replaced as soon as the capture's size is known, and the seed passes.
+
+99000225 passes too, probably only because its course has changed. 99009467 failed for another cause: a host that a controller without a broker had welcomed searched no more, and was lost once that line fell silent.

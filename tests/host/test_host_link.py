@@ -107,6 +107,15 @@ async def test_a_silent_controller_that_speaks_again_keeps_its_connection(served
     await hears(channel, Beat)
 
 
+async def test_a_host_whose_controller_has_no_broker_goes_on_to_one_that_has(served):
+    link, _, channel, home, other = served
+    channel.send(Welcome(1, (home.address, other.address), (), is_alone=True))
+    tried = await asyncio.wait_for(other.calls.get(), 10)
+    assert link.is_connected
+    tried.send(Welcome(2, (other.address,), ()))
+    await until(lambda: channel.closed)
+
+
 async def test_a_summons_moves_the_host_on_the_idle_connection_and_ends_the_old_one(served):
     _, host, channel, home, deputy = served
     channel.send(Welcome(1, (home.address, deputy.address), (), deputy=deputy.address))

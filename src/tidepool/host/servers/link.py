@@ -151,12 +151,15 @@ class ControllerLink:
     def _review(self) -> None:
         """Searches exactly while no controller is heard that has a broker."""
         if (self.is_connected and not self._serves_alone) or not self._is_wanted:
-            for task in filter(None, (self._search, self._redial)):
-                task.cancel()
-            self._search = self._redial = None
+            self._end_search()
         elif self._search is None:
             self._alone_since = time.monotonic()
             self._search = self._tasks.create_task(self._keep_searching())
+
+    def _end_search(self) -> None:
+        for task in filter(None, (self._search, self._redial)):
+            task.cancel()
+        self._search = self._redial = None
 
     async def _keep_searching(self) -> None:
         parting, self._parting = self._parting, None
@@ -321,6 +324,7 @@ class ControllerLink:
         self._serving, self._latest, self._suggested, self._parting = line, line.address, (), None
         self._complaints.clear()
         pulse.start()
+        self._end_search()  # it awaits the end of this line, so one that must go on begins afresh
         self._review()
 
     def _outdated(self, welcome: Welcome) -> TurnAway:
