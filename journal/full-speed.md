@@ -30,7 +30,8 @@ One loss was ours. The sandbox's `sitecustomize` imported `importlib.util`, and 
 
 Those two places could never be rewritten, as an `xor` or a store stands between the call's number and the call. Both calls were added to the filter after the last tuning.
 The fourth is met on almost any real move between hosts, and by no benchmark on one machine. A scan of glibc 2.36, its loader and musl found one more such place, musl's `sigaction`.
-A test now counts a program's waits.
+A test now counts a program's waits. It failed in two runs of six, and showed an older fault: process 1 looked up a place's file only after it had let the thread go.
+A program that ended just after that call could win the race every time, and the place was never listed. It now looks first.
 
 ## Changes
 

@@ -75,22 +75,20 @@ static int give_shim(long thread) {
     return SYS(process_vm_writev, thread, here, 2, there, 2) == shim_size;
 }
 
-static void note_caller(long site) {
-    caller->site = site;
+static void note_caller(void) {
+    const long site = caller->site = call->data.instruction_pointer - 2;
     transfer(__NR_process_vm_readv, call->pid, caller->before, site - sizeof caller->before, sizeof caller->before);
 }
 
 /* Returns a negative error if the thread cannot be traced, and 1 if it was killed while it was. */
 EXPORT int divert(int way_in) {
     long thread = call->pid, at[REGISTERS], error = SYS(ptrace, PTRACE_SEIZE, thread, 0, PTRACE_O_TRACESYSGOOD);
-    caller->site = 0;
     if (error) return error;
     SYS(ptrace, PTRACE_INTERRUPT, thread);
     respond(ALWAYS_RESTART);
     /* Before Linux 5.19 a signal can take it away meanwhile. It will be back. */
     if (next_stop(thread) >= 0 && !SYS(ptrace, PTRACE_GETREGS, thread, 0, at) && at[ORIG_RAX] == call->data.nr &&
         (at[RAX] == RESTART || at[RAX] == ALWAYS_RESTART)) {
-        note_caller(at[RIP] - 2);
         if (has_shim(thread) || (make_room(thread, at) && give_shim(thread)))
             at[RAX] = call->data.nr, at[RCX] = at[RIP], at[RIP] = CODE + way_in;
         else
@@ -130,7 +128,6 @@ EXPORT int lead_in(void) {
     struct stat threads;
     char code[LEAD];
     if (next % PAGE > PAGE - LEAD || !transfer(__NR_process_vm_readv, thread, code, next, LEAD)) return 0;
-    note_caller(next - 2);
     if (!is_same(code, lead, LEAD)) { /* which it is if the call was restarted */
         int is_written = (folder = open_in_proc(thread)) >= 0 && !SYS(newfstatat, folder, "task", &threads) &&
                          threads.st_nlink == 3 && !transfer(__NR_process_vm_writev, thread, code, next, 1) &&
@@ -169,13 +166,13 @@ EXPORT int receive(int tells_all) {
         if (error == -EINTR) continue;
         if (error) return AFTER_A_CALL_OFF;
         int news = last && call->id != last + 1 ? AFTER_A_CALL_OFF : 0;
-        last = call->id, caller->site = 0;
+        last = call->id;
         was_queued &= call->pid != beside, beside = was_queued ? 0 : call->pid;
         if (!is_trapped()) return news | HELD;
         if (call->data.nr == __NR_rt_sigaction && call->data.args[0] == CODE) {
             if (!has_shim(call->pid)) give_shim(call->pid);
             respond(0);
-        } else if (has_shim(call->pid) || !lead_in()) {
+        } else if (note_caller(), has_shim(call->pid) || !lead_in()) {
             return news | HELD;
         } else if (is_sampled()) {
             news |= SERVED;

@@ -148,18 +148,16 @@ class Traps:
     def _answer(self, notification: "seccomp.Notification") -> None:
         _, thread, _, number, arguments = notification
         is_restored = number == _SIGACTION and arguments[0] == _RESTORED
+        if not is_restored:
+            self._note_place(thread, number)  # once it is let go, a brief program may end before we look
         while (result := self._diverter.divert(WAYS_IN["from_restore" if is_restored else "from_trap"])) < 0:
             if result == -errno.ESRCH or self._answer_under_tracer(notification):
                 return
         if result:
             _pass_on_its_end(thread)
-        elif not is_restored:
-            self._note_place(thread, number)
 
     def _note_place(self, thread: int, number: int) -> None:
-        site, before = _CALLER.unpack(self._caller)
-        if site:
-            self._places.note(thread, number, site, before)
+        self._places.note(thread, number, *_CALLER.unpack(self._caller))
 
     def _answer_under_tracer(self, notification: "seccomp.Notification") -> bool:
         """False if it is worth trying again to hold the thread."""
