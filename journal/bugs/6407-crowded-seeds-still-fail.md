@@ -85,3 +85,8 @@ Later changes altered the course of crowded seed 2609, and it failed again. A jo
 Such a holder is now replaced as soon as the capture's size is known, and the seed passes.
 
 99000225 passes too, probably only because its course has changed. 99009467 failed for another cause: a host that a controller without a broker had welcomed searched no more, and was lost once that line fell silent.
+
+## A seed for the restore that lacks disk
+
+Crowded seed 5172 of `--restricted` now shows that cause. The restore needs 188 MiB with its copy, and another job's copy leaves 148. It may start beside copies when it is at most 34 MiB short, and here it is 40. A new job that needs 128 takes the slot.
+Closing the host to new jobs was not tried: the pool does not know when the copy can leave, so the slot might stand idle for good. The seed is an expected failure in `tests/chaos/test_snapshot_faults.py`. It used to cover the smaller shortfall, which has a scripted test in `tests/site/test_site_futile_work.py`.

@@ -8,6 +8,7 @@ from drills.chaos.program import Program
 from tests.chaos.scripted import LONG, Pool
 from tests.chaos.test_checks_are_fair import resumed
 from tests.site.test_site_networks import pool_of
+from tests.site.test_site_platforms import drain
 from tests.site.test_site_replicas import plans
 from tidepool.model.fleet import CampusPlan
 from tidepool.model.views import SubmitRequest, UserRequest
@@ -91,6 +92,23 @@ def test_a_restore_may_start_on_a_host_that_is_being_cleared_for_a_new_job():
     host.cleared_for = "9"
     north(pool)._reconciler.queue.reservations.keep(restore, 0.0, 0.0)
     assert restore.run.clearing[host] + state.tuning.stay_seconds < state.clock.now
+
+
+def test_a_restore_that_a_copy_leaves_a_little_short_of_disk_starts_beside_it_at_once():
+    """Or a new job, which brings no copy, would take the slot."""
+    small = Desktop("small", "north", "north-b", spare_disk=80 * MIB, labels=("gpu",))
+    first = Desktop("first", "north", "north-a", labels=("first",))
+    holder = Desktop("holder", "north", "north-c", architecture="none")
+    pool = Pool((first, small, holder, Desktop("lost", "north", "north-a", labels=("gpu",))))
+    drain(pool, "north-b")
+    pool.until_state(job := pool.submit(replace(LONG, size=16 * MIB), labels=("gpu",)), "running")
+    drain(pool, "north-b", False)
+    pool.until_saved(job)
+    pool.saved_job(replace(LONG, size=72 * MIB), labels=("first",), checkpoint_every=1000.0)
+    pool.runner(job).kill()
+    new = pool.submit(labels=("gpu",))
+    pool.until(lambda: pool.status(job).host == "small", 10)
+    assert pool.status(new).state == "queued"
 
 
 def test_copies_of_a_job_that_has_no_second_lab_leave_its_holder_mostly_alone():
