@@ -110,6 +110,7 @@ class LedgerService:
             await first_of(
                 keeper.run(),
                 spared.keep_tidy(),
+                ledger.replica.keep_current(),
                 keep_merging(self._folder, self._peers, self.handover, self._leadership),
                 self._lead_while_enrolled(spared, keeper),
             )

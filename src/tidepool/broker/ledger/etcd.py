@@ -14,6 +14,7 @@ import secrets
 import time
 from collections.abc import AsyncIterator, Callable, Iterator, Sequence
 from contextlib import contextmanager, suppress
+from functools import partial
 from itertools import pairwise
 from math import inf
 from typing import Any, NoReturn
@@ -33,6 +34,7 @@ from tidepool.broker.ledger.gateway import (
 from tidepool.broker.ledger.heartbeat import keep_beating
 from tidepool.broker.ledger.hedge import Unanswered
 from tidepool.broker.ledger.interface import LedgerDamaged, Record, TermLost, Writes, decode_key
+from tidepool.broker.ledger.replica import Replica
 from tidepool.broker.tasks import cancel_all
 from tidepool.model.ids import Address
 
@@ -76,6 +78,18 @@ async def all_records(gateway: Gateway) -> list[Record]:
     ]
 
 
+async def _read_side_by_side(gateway: Gateway) -> list[list[Record]]:
+    async def read_range(between: tuple[bytes, bytes]) -> list[list[Record]]:
+        return [page async for page in record_pages(gateway, between=between)]
+
+    ranges = [asyncio.create_task(read_range(each)) for each in pairwise(_RANGES)]
+    try:
+        with _lost_if_unanswered():
+            return [page for each in await asyncio.gather(*ranges) for page in each]
+    finally:
+        await cancel_all(ranges)
+
+
 def steering_keys(revision: int = 0) -> list[Body]:
     """Reads the keys that are not records, and the checksum that stands for those."""
     ranges: list[Body] = [{"key": key} for key in (HOLDER, WRITTEN, _CHECKSUM)]
@@ -110,6 +124,7 @@ class EtcdLedger:
         self._on_leader = on_leader
         self._refuses_connections = refuses_connections
         self._vacant_at: int | None = None  # so that of two who saw one vacancy, only one takes it
+        self.replica = Replica(gateway, RECORDS, WRITTEN + b"\0")
 
     async def vacancy(self) -> None:
         seen, changed_at, polled_at, steady_since = -1, 0.0, -inf, 0.0
@@ -126,6 +141,7 @@ class EtcdLedger:
                 if revision != seen:
                     seen, changed_at = revision, now
                     self._on_leader(holder)
+                    self.replica.want()
                 if now - polled_at > POLL_SECONDS + PROMPT_SECONDS:
                     steady_since = now
                 polled_at = now
@@ -140,7 +156,7 @@ class EtcdLedger:
         with _lost_if_unanswered():
             if revision is None:
                 revision, _ = await self._holder()
-            term = EtcdTerm(self._gateway, self._open_another, self._address)
+            term = EtcdTerm(self._gateway, self._open_another, self._address, self.replica)
             await term.begin(revision)
         return term
 
@@ -157,8 +173,11 @@ class EtcdLedger:
 class EtcdTerm:
     gather_seconds = 0.015
 
-    def __init__(self, gateway: Gateway, open_another: OpenGateway, address: Address) -> None:
+    def __init__(
+        self, gateway: Gateway, open_another: OpenGateway, address: Address, replica: Replica
+    ) -> None:
         self.id = secrets.token_hex(8)
+        self._replica = replica
         self._gateway = gateway
         self._open_another = open_another
         self._holder = f"{self.id} {address}".encode()
@@ -204,19 +223,13 @@ class EtcdTerm:
         return outcome
 
     async def pages(self) -> AsyncIterator[list[Record]]:
-        for page in await aside(self._open_another, self._read_through):
+        pairs = await self._replica.hand_over(WRITTEN, self._mark())
+        known = pairs and [(decode_key(key.removeprefix(RECORDS)), value) for key, value in pairs]
+        for page in await aside(self._open_another, partial(self._read_through, known)):
             yield page
 
-    async def _read_through(self, gateway: Gateway) -> list[list[Record]]:
-        async def read_range(between: tuple[bytes, bytes]) -> list[list[Record]]:
-            return [page async for page in record_pages(gateway, between=between)]
-
-        ranges = [asyncio.create_task(read_range(each)) for each in pairwise(_RANGES)]
-        try:
-            with _lost_if_unanswered():
-                pages = [page for each in await asyncio.gather(*ranges) for page in each]
-        finally:
-            await cancel_all(ranges)
+    async def _read_through(self, known: list[Record] | None, gateway: Gateway) -> list[list[Record]]:
+        pages = [known] if known else await _read_side_by_side(gateway)
         await self._confirm_through(gateway)
         read = next((value for page in pages for key, value in page if key == checksum.KEY), None)
         await self._require_a_second_opinion(gateway, [self._mark(), *filter(None, [read])])

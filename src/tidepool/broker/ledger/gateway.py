@@ -64,6 +64,20 @@ class Outcome(Struct):
         return [pair for each in self.responses if each.response_range for pair in each.response_range.kvs]
 
 
+class Event(Struct):
+    kv: Pair
+    type: str = "PUT"
+
+
+class _Watched(Struct):
+    events: list[Event] = []
+    canceled: bool = False
+
+
+class _WatchLine(Struct):
+    result: _Watched | None = None
+
+
 def put(key: bytes, value: bytes) -> Body:
     return {"request_put": {"key": key, "value": value}}
 
@@ -172,6 +186,27 @@ class Gateway:
                 async for page in self.pages(prefix, revision, (changed[0], changed[-1] + b"\0")):
                     found.update((pair.key, pair.value) for pair in page)
         return {pair.key: found[pair.key] for pair in listed}
+
+    async def watch(self, start: bytes, end: bytes, revision: int) -> AsyncIterator[list[Event]]:
+        """Every write from that revision on, whole and in order, until the member ends it."""
+        request = {"create_request": {"key": start, "range_end": end, "start_revision": revision}}
+        url, line = f"https://{self.endpoints()[0]}/v3/watch", bytearray()
+        decode = msgspec.json.Decoder(_WatchLine, strict=False).decode_lines
+        try:
+            async with self._session.post(
+                url, data=msgspec.json.encode(request), timeout=_NO_DEADLINE
+            ) as response:
+                async for piece in response.content.iter_any():
+                    whole, newline, rest = piece.rpartition(b"\n")
+                    if newline:
+                        for each in decode(line + whole):
+                            if each.result is None or each.result.canceled:
+                                return
+                            yield each.result.events
+                        line.clear()
+                    line += rest
+        except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:
+            raise Unanswered(f"a watch of etcd broke off ({type(error).__name__})") from None
 
     async def ask(self, path: str, body: Body, answer: type[T], extra_seconds: float = 0.0) -> T:
         """Of whichever member answers first. More than one may act on it."""
