@@ -43,7 +43,7 @@ from tidepool.site.gathering import TURN_SECONDS
 
 FRAME_SECONDS, PROBE_SECONDS = 50e-6, 150e-6  # of the controller's CPU, in TLS and the kernel
 HOP_SECONDS, COMMIT_SECONDS = 0.001, 0.03
-STARTED_AT, FOLLOWED_SECONDS, LAST_SECOND = -400.0, 10.0, 25.0
+STARTED_AT, FOLLOWED_SECONDS, LAST_SECOND = -200.0, 15.0, 40.0
 ADDRESS, STAMP = "10.0.0.1:1", Stamp(1, "term", "")
 
 encode = msgspec.msgpack.encode

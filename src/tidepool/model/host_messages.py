@@ -90,6 +90,7 @@ class InstanceReport(Struct, frozen=True):
     grown: Resources | None = None  # what its host has raised its limits to, until its record has that
     stays_stopped: bool = False  # for its last save, at a limit or a reclaim
     receipts: tuple[SegmentReceipt, ...] = ()  # for output that its drafts carried, once the vault has it
+    due_in: float | None = None  # seconds until its next capture, if it has an order for that
 
 
 class Parked(Struct, frozen=True):

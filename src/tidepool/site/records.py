@@ -129,6 +129,7 @@ class Records:
                 ):  # one report cannot date it, as it may have been held up
                     state.order(host, Ask(job.id))
                 job.run.started_at = state.clock.now - age
+                self._pacer.inherit_order(job, instance.due_in)
                 saved_since = record.saved is not None and record.saved.checkpoint.epoch == instance.epoch
                 job.save.runner_met(state.clock.now if saved_since else job.run.started_at)
             elif instance.epoch:
