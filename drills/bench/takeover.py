@@ -82,7 +82,9 @@ class Host(ImitatedHost):
         self.info, self.is_greeted = info, False
         self._bench, self._later = bench, bench.clock.later
         self._core, self._port = HostCore(info.name, info.run, info.offer, STARTED_AT), 1
-        self._memory = cast(Any, SimpleNamespace(witness=id, known=SimpleNamespace(generation=1, stamp=STAMP)))
+        self._memory = cast(
+            Any, SimpleNamespace(witness=id, known=SimpleNamespace(generation=1, stamp=STAMP))
+        )
         self._candidates, self._copies, self._proposed, self._transfers = {}, set(), {}, {}
         self._shifted, self._wake_at = {}, inf
         self.latest: dict[JobId, hosts.Holding] = {}
@@ -129,12 +131,16 @@ class Bench:
         total = Resources(slots * 2 * GIB, slots * 50 * GIB, slots)
         offer = Offer(slots, total, "x86_64", features=(CHECKPOINT, SNAPSHOTS))
         self._directory = [
-            HostInfo(f"{lab}-{n}", campus, lab, HostState.READY, "", "run", ADDRESS, offer, Room(slots, total))
+            HostInfo(
+                f"{lab}-{n}", campus, lab, HostState.READY, "", "run", ADDRESS, offer, Room(slots, total)
+            )
             for campus, labs in labs_of(size).items()
             for lab, members in labs.items()
             for n in range(members)
         ]
-        self._hosts = {each.name: Host(self, each) for each in self._directory if each.campus == BIGGEST_CAMPUS}
+        self._hosts = {
+            each.name: Host(self, each) for each in self._directory if each.campus == BIGGEST_CAMPUS
+        }
         everyone = list(self._hosts.values())
         for number, runner in enumerate(everyone * jobs_a_host, 1):
             holders: list[Host] = []
@@ -168,7 +174,9 @@ class Bench:
 
         def claim() -> None:
             placement = Placement(runner.info.name, instance().ticket, 1)
-            started = replace(record, version=2, state=JobState.RUNNING, epoch=1, last_epoch=1, runner=placement)
+            started = replace(
+                record, version=2, state=JobState.RUNNING, epoch=1, last_epoch=1, runner=placement
+            )
             publish(started, [runner])
 
         def save(number: int) -> None:
@@ -302,8 +310,12 @@ def main() -> None:
     parser = parser_of(__doc__)
     parser.add_argument("--hosts", type=int, default=4000, help="in the pool")
     parser.add_argument("--jobs-a-host", type=int, default=8)
-    parser.add_argument("--interval", type=float, default=120, help="seconds between saves, give or take half")
-    parser.add_argument("--outage", type=float, default=2, help="seconds until the leader appoints the deputy")
+    parser.add_argument(
+        "--interval", type=float, default=120, help="seconds between saves, give or take half"
+    )
+    parser.add_argument(
+        "--outage", type=float, default=2, help="seconds until the leader appoints the deputy"
+    )
     parser.add_argument("--seed", type=int, default=0)
     options = parser.parse_args()
     random.seed(options.seed)

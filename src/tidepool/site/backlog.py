@@ -30,9 +30,14 @@ class Backlog:
         self._transfers = transfers
         self._state = state
         self._jobs: OrderedDict[Job, None] = OrderedDict()
+        self._resting: OrderedDict[Job, None] = OrderedDict()  # saved, and not to be captured soon
 
     def __len__(self) -> int:
-        return len(self._jobs)
+        return len(self._jobs) + len(self._resting)
+
+    @property
+    def is_pressing(self) -> bool:
+        return bool(self._jobs)
 
     def takes_timer(self, job: Job) -> bool:
         if self._undisturbed(job) is None:
@@ -52,17 +57,23 @@ class Backlog:
         if (instance := self._undisturbed(job)) is None or instance.uploading:
             return False
         if instance.proposal:
-            may_wait = not (save.holders or record.saved)
+            return not (save.holders or record.saved) and self.takes_timer(job)
+        interval = job.pace.draft_interval or job.pace.interval or job.spec.checkpoint_every or inf
+        if record.saved is None or interval <= SOON_SECONDS or not self._needs_no_repair(job):
+            return False
+        if instance.due_in is None:  # it has no order for its next capture
+            self._jobs[job] = None
         else:
-            interval = job.pace.draft_interval or job.pace.interval or job.spec.checkpoint_every or inf
-            may_wait = record.saved is not None and interval > SOON_SECONDS and self._needs_no_repair(job)
-        return may_wait and self.takes_timer(job)
+            self._jobs.pop(job, None)
+            self._resting[job] = None
+        return True
 
     def pop(self) -> Job:
-        return self._jobs.popitem(last=False)[0]
+        return (self._jobs or self._resting).popitem(last=False)[0]
 
     def discard(self, job: Job) -> None:
         self._jobs.pop(job, None)
+        self._resting.pop(job, None)
 
     def _needs_no_repair(self, job: Job) -> bool:
         state, record = self._state, job.record
