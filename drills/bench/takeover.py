@@ -35,7 +35,7 @@ from tidepool.model.fleet import CampusPlan, HostInfo, HostState, Offer, Peer, R
 from tidepool.model.ids import JobId
 from tidepool.model.job import JobRecord, JobState, Placement, Proposal, SaveCost, Saved, Stamp
 from tidepool.model.spec import CHECKPOINT, GIB, SNAPSHOTS, JobSpec, Resources
-from tidepool.node.running import SERVER_GC_OBJECTS
+from tidepool.node.running import SERVER_GC_OBJECTS, TAKEOVER_SECONDS
 from tidepool.policy.tuning import Tuning
 from tidepool.site import server
 from tidepool.site.controller import ControllerCore, MustStop, Probe, ToConnection
@@ -244,6 +244,7 @@ class Bench:
         core.from_broker(sites.Roster((posting,), (ADDRESS,), (), can_save=True), clock.now)
         for name, host in self._hosts.items():
             core.host_awaits_summons(host, name, BIGGEST_CAMPUS)
+        clock.later(outage + TAKEOVER_SECONDS, gc.enable)  # as `put_off_collections` does
         clock.run_until(outage)
         plans = tuple(CampusPlan(campus) for campus in labs_of(1))
         jobs = tuple(sites.JobNews(record, self._specs[job]) for job, record in self._records.items())
@@ -323,7 +324,6 @@ def main() -> None:
     bench = Bench(options.hosts, options.jobs_a_host, options.interval)
     gc.freeze()  # the hosts are not the controller's to walk
     gc.set_threshold(SERVER_GC_OBJECTS)
-    gc.enable()
     bench.take_over(options.outage)
 
 

@@ -27,6 +27,7 @@ from tidepool.model.host_messages import Inspect, Tail
 from tidepool.model.ids import JobId, UserName
 from tidepool.model.job import JobRecord, Stamp, Stream
 from tidepool.model.live import Answer, Question
+from tidepool.node.running import put_off_collections
 
 T = TypeVar("T")
 
@@ -215,6 +216,7 @@ class Leadership:
             loaded.apply(prepare)
             return loaded
 
+        put_off_collections()
         await self._merge_into(term)
         was_asked = self._notes.wants_recovery()
         commit_loop = await load()

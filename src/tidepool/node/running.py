@@ -9,6 +9,7 @@ import os
 import resource
 import signal
 import socket
+import threading
 import time
 from collections.abc import Callable, Coroutine, Iterable, Iterator
 from contextlib import contextmanager
@@ -30,6 +31,7 @@ Entry: TypeAlias = Callable[[Folder], Work]  # called before there is a loop, so
 
 # With Python's 700, the timers of thousands of connections live long enough to bring on full collections.
 SERVER_GC_OBJECTS = 50_000
+TAKEOVER_SECONDS = 8.0
 COLLECT_SECONDS = 60.0
 COLLECT_SHARE = 0.0005  # of a core, which spaces out the collections of a large server
 SPARES_SECONDS = 3600.0  # so that a renewed certificate has one too
@@ -108,6 +110,15 @@ def log_unless_only_a_dropped_dial(loop: asyncio.AbstractEventLoop, context: dic
     is_closed = str(context.get("exception")).endswith("the handler is closed")  # `is_closing()` denies it
     if context["message"] != "Fatal error on SSL protocol" or not is_closed:
         loop.default_exception_handler(context)
+
+
+def put_off_collections() -> None:
+    """A takeover makes a million objects that all live on, and walking them would take a quarter of its time."""
+    if gc.isenabled():
+        gc.disable()
+        timer = threading.Timer(TAKEOVER_SECONDS, gc.enable)  # the loop's might end with it first
+        timer.daemon = True
+        timer.start()
 
 
 def _collect_now_and_then() -> None:

@@ -37,6 +37,7 @@ from tidepool.net.knock import knock
 from tidepool.node.folder import Folder
 from tidepool.node.known_brokers import KnownBrokers
 from tidepool.node.renewal import NodeTls
+from tidepool.node.running import put_off_collections
 from tidepool.node.servers import NO_BROKER_ANSWERS, ask_for_servers
 from tidepool.node.version import is_too_old, too_old
 from tidepool.policy.tuning import Tuning
@@ -375,6 +376,7 @@ class Controller:
                     if isinstance(message, Witness):
                         self._stamp_file.keep(message.revocations)
                     if isinstance(message, Roster):
+                        put_off_collections()  # an `Assign` may follow
                         self.known.learn(message.brokers)
                         self.known.learn_inside(message.inside.get(self._campus, {}))
                         self._dial_new_brokers()

@@ -174,6 +174,10 @@ class ControllerLink:
             if not self._awaits_summons and (not reached or self._alone_for() > SILENCE_SECONDS):
                 await self._ask_brokers()
             await self._pause()
+            if (
+                self._awaits_summons and self._relies_on_deputy()
+            ):  # or a dead one is dialled 7,000 times a second
+                await asyncio.sleep(random.uniform(0, LEAST_SUMMONS_SECONDS))
 
     async def _pause(self) -> None:
         """Quick while a failover is likely, and then slow enough for thousands to come back at once."""
