@@ -12,7 +12,7 @@ import aiohttp
 import pytest
 
 from tests.addresses import free_address
-from tidepool.broker.ledger import etcd, spare
+from tidepool.broker.ledger import etcd, replica, spare
 from tidepool.broker.ledger.etcd import EtcdLedger
 from tidepool.broker.ledger.gateway import Gateway, open_gateway, put
 from tidepool.broker.ledger.hedge import Unanswered
@@ -29,7 +29,7 @@ from tidepool.broker.replication.process import (
 )
 from tidepool.broker.replication.storage import Storage
 from tidepool.broker.replication.upkeep import Upkeep
-from tidepool.broker.tasks import first_of, until
+from tidepool.broker.tasks import cancel_all, first_of, until
 from tidepool.config.node_file import NodeFile
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.net.http import client_session
@@ -343,3 +343,43 @@ async def test_a_ledger_that_reached_its_quota_takes_writes_again(tmp_path):
         term = await ledger_on(cluster).take()
         await term.write({"key": b"fits"})
         assert await read_all(term) == [("key", b"fits")]
+
+
+@asynccontextmanager
+async def following(cluster):
+    follower = ledger_on(cluster, "follower:1")
+    task = asyncio.create_task(follower.replica.keep_current())
+    follower.replica.want()
+    await until(lambda: follower.replica._pairs is not None)
+    try:
+        yield follower
+    finally:
+        await cancel_all([task])
+
+
+async def test_a_follower_takes_over_without_reading_and_misses_no_write(tmp_path, monkeypatch):
+    async with one_member(tmp_path) as cluster:
+        term = await ledger_on(cluster).take()
+        await term.write({"changed": b"1", "gone": b"2", "kept": b"3"})
+        async with following(cluster) as follower:
+            await term.write({"changed": b"4", "gone": None, "empty": b"", "large": bytes(900 << 10)})
+            monkeypatch.setattr(replica, "CATCH_UP_SECONDS", 60)
+            with monkeypatch.context() as patch:
+                patch.delattr(etcd, "_read_side_by_side")
+                records = await read_all(later := await follower.take())
+            assert records == [("changed", b"4"), ("empty", b""), ("kept", b"3"), ("large", bytes(900 << 10))]
+            await later.write({"large": None})
+            assert await read_all(later) == records[:3]
+
+
+async def test_a_follower_whose_copy_has_fallen_behind_reads_the_ledger(tmp_path, monkeypatch):
+    async def hung(*_):
+        yield await asyncio.Future()
+
+    monkeypatch.setattr(Gateway, "watch", hung)
+    async with one_member(tmp_path) as cluster:
+        term = await ledger_on(cluster).take()
+        await term.write({"key": b"old"})
+        async with following(cluster) as follower:
+            await term.write({"key": b"new"})
+            assert await read_all(await follower.take()) == [("key", b"new")]
