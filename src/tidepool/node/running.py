@@ -113,7 +113,7 @@ def log_unless_only_a_dropped_dial(loop: asyncio.AbstractEventLoop, context: dic
 
 
 def put_off_collections() -> None:
-    """A takeover makes a million objects that all live on, and walking them would take a quarter of its time."""
+    """A takeover makes a million objects that all live on. Walking them would take a fifth of its time."""
     if gc.isenabled():
         gc.disable()
         timer = threading.Timer(TAKEOVER_SECONDS, gc.enable)  # the loop's might end with it first
