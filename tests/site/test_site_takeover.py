@@ -16,6 +16,7 @@ def test_a_new_controller_brings_no_capture_forward_and_tells_holders_nothing_th
         replace(LONG, steps=100_000, size=200 * MIB, delta_size=200 * MIB), checkpoint_every=None
     )
     pool.until(lambda: pool.oracle.records[job].checkpoint.number >= 3, 5000)
+    pool.run(1)
     controller, before = pool.controllers["north-site"], pool.oracle.records[job]
     pace = controller.core._campuses["north"].state.jobs[job].pace
     interval = pace.draft_interval or pace.interval
