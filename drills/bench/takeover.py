@@ -80,7 +80,7 @@ class Host(ImitatedHost):
         assert info.offer
         self.link = cast(Any, self)
         self.info, self.is_greeted = info, False
-        self._bench, self._later = bench, bench.clock.later
+        self._bench, self._later = bench, cast(Any, bench.clock.later)
         self._core, self._port = HostCore(info.name, info.run, info.offer, STARTED_AT), 1
         self._memory = cast(
             Any, SimpleNamespace(witness=id, known=SimpleNamespace(generation=1, stamp=STAMP))

@@ -224,11 +224,11 @@ class EtcdTerm:
 
     async def pages(self) -> AsyncIterator[list[Record]]:
         pairs = await self._replica.hand_over(WRITTEN, self._mark())
-        known = pairs and [(decode_key(key.removeprefix(RECORDS)), value) for key, value in pairs]
+        known = [(decode_key(key.removeprefix(RECORDS)), value) for key, value in pairs or ()]
         for page in await aside(self._open_another, partial(self._read_through, known)):
             yield page
 
-    async def _read_through(self, known: list[Record] | None, gateway: Gateway) -> list[list[Record]]:
+    async def _read_through(self, known: list[Record], gateway: Gateway) -> list[list[Record]]:
         pages = [known] if known else await _read_side_by_side(gateway)
         await self._confirm_through(gateway)
         read = next((value for page in pages for key, value in page if key == checksum.KEY), None)
