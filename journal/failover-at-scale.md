@@ -1,0 +1,76 @@
+# A failover with 32,000 jobs
+
+**Problem.** When the leader and the biggest controller die, every job's next save is to follow within 5 s. With 32,000 jobs [the slowest took 14 to over 25 s](cost-of-the-servers.md#a-failover-second-by-second).
+
+All figures are from four cores of a machine at a load of 45 to 100, where the same work varies by a half. Each is one run, unless it says otherwise.
+
+## Measuring it on four cores
+
+| Tried | Result |
+|---|---|
+| The whole pool, emulated | It never warmed up. Starved hosts were taken for slow or silent, and 413 saves were made in two minutes. |
+| The biggest campus and the smallest, emulated: 1,480 hosts and 11,100 jobs | It held, and gave the profile below. But the imitated hosts took 2.3 of the four cores after the fault, and most saves took over 20 s. Its times say little. |
+| `drills.bench.leader --jobs 32000 takeover` | The leader's part |
+| **`drills.bench.takeover`,** new | The deputy's part. The product's cores, on a clock that moves by the controller's CPU time, so that hosts and the leader cost nothing. Frames cost a fixed 50 µs. It has no output, no drafts and no second campus at work. |
+
+## The timeline
+
+| Step | Grows with | Before, s | Now, s | How known |
+|---|---|--:|--:|---|
+| A follower takes the term | | 0.5, or 2.5 if etcd's leader died too and cores are short | The same | Logs |
+| It reads the ledger | Jobs | CPU at 11,100 jobs: 0.9 in the broker and 1.0 in etcd | CPU at 32,000: 0.7, and none in etcd | Profile; logs |
+| It builds its core | Jobs | CPU 0.9 | The same | Timed alone |
+| It waits for the last controller | | 0.5 to 0.7 | The same | Its settings |
+| It makes every `Assign` | Jobs | CPU 0.2 | The same | Timed alone |
+| The deputy takes in 11,200 jobs | Jobs | CPU 0.8 | ASSIGN | `takeover` |
+| 1,400 hosts say hello | Holdings | CPU 1.2, over 1.9 | HELLO | `takeover` |
+| The saves that waited | The time so far | 4.5 | SAVES | `takeover` |
+
+**The roofline.** Saves fall due at 100 a second on that campus, and each takes about 3 ms of the controller, beside 10% for beats. So a wait of T seconds takes T / 2 more to work off, and the first in line need not wait for that.
+With nothing to rebuild, T is 0.5 to elect, 0.6 for the last controller and 0.3 for the hellos' frames: about 2 s in all. Every second of rebuilding adds one and a half.
+
+## What we had not seen
+
+**A takeover made most jobs capture at once.** A new controller knows neither the hazard nor any job's delta, so its plans were shorter than its predecessor's: 52 s in place of 120. Every job whose save was older than that fell due.
+A campus that moved between two healthy emulated controllers made 4,113 captures in ten seconds, in place of 1,000. On a tenth of the pool, `takeover` counted 683 in place of about 100. A job with drafts was always due at once.
+
+**A slow controller fills the links.** A grant is held until the report of its arrival is read. So while turns of 0.1 s went to jobs that waited for nothing, saves queued for links that carried little.
+
+## Each change
+
+`takeover`, with the deputy appointed 2 s after the fault. Captures of the first 15 s are followed. Each row adds to the one before.
+
+| Change | Captures | Median, s | Worst, s | Over 5 s |
+|---|--:|--:|--:|--:|
+| None | 1,947 | 1.12 | 9.2 | 260 |
+| A runner reports when its next capture is due, and a new controller does not bring that forward | 1,501 | 1.41 | 8.6 | 230 |
+| A hello lists the versions that a holder knows, and it is not told those again. That is 22,400 messages. | 1,499 | 1.18 | 7.7 | 162 |
+| Jobs that are saved and have their order are looked at 16 a turn, and not 200 | 1,512 | 0.69 | 6.7 | 112 |
+| News of every job is sifted once a turn. And a queued capture of a job with no plan yet is no longer stale at once, which had cost 280 writes to the ledger. | 1,512 | 0.71 | 6.1 | 66 |
+GCROW
+
+The first row flatters the old controller, which had reached only 3,252 of its jobs in that time. The rest of its rush came later.
+
+**Followers keep a copy of the ledger,** by a watch on their own member of etcd. A new leader uses it only once it shows that leader's first write. The checksum and a second member's word then check it as they would a reading, so rules 9 and 15 rest on what they did.
+If it is not there within 0.5 s, the ledger is read. A follower now holds etcd's records in memory too.
+
+| `leader --jobs 32000 takeover`, side by side | The leader is killed, to a save, three times |
+|---|---|
+| Reading | 4.8, 14.7, 13.6 s |
+| The copy | 2.9, 6.5, 6.1 s |
+| The copy, again, beside tests | 9.7, 3.7, 3.5 s |
+
+That benchmark has all the jobs on one campus. In a third run, on cores that were shared three ways, its imitated controller took over 2 s for each `Assign`, and was dropped nine times in a row.
+
+**A large campus's hosts dial their lost controller about a third as often** while they wait for the deputy's call. That was found as the imitators' 2.3 cores, and was not timed alone.
+
+## What is missed
+
+The 5 s are not shown. The leader's steps now come to about 3 s on these cores, where `takeover` assumed 2, so the slowest save would come after about SLOWEST s. The whole benchmark has not been run again, as it needs 32 cores.
+
+| Not built | It would spare |
+|---|---|
+| The leader sends a deputy the campus's records as they change, and hosts greet it as soon as they miss their controller | The `Assign` and the hellos, 2 s, which would pass during the election |
+| A follower keeps its copy's checksum up, and its cold files merged | 0.4 s |
+| A follower keeps a whole core. Each part would have to follow writes that it did not make. | 0.9 s, which is spread evenly: 30 µs a job |
+| An inherited draft waits for its predecessor's time too. A new controller still saves every draft that it finds. | A rush that no benchmark has yet |
