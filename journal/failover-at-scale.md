@@ -22,9 +22,9 @@ All figures are from four cores of a machine at a load of 45 to 100, where the s
 | It builds its core | Jobs | CPU 0.9 | The same | Timed alone |
 | It waits for the last controller | | 0.5 to 0.7 | The same | Its settings |
 | It makes every `Assign` | Jobs | CPU 0.2 | The same | Timed alone |
-| The deputy takes in 11,200 jobs | Jobs | CPU 0.8 | ASSIGN | `takeover` |
-| 1,400 hosts say hello | Holdings | CPU 1.2, over 1.9 | HELLO | `takeover` |
-| The saves that waited | The time so far | 4.5 | SAVES | `takeover` |
+| The deputy takes in 11,200 jobs | Jobs | CPU 0.8 | CPU 0.3 to 0.7 | `takeover` |
+| 1,400 hosts say hello | Holdings | CPU 1.2, over 1.9 | CPU 0.7 to 1.0, over 1.3 to 1.6 | `takeover` |
+| The saves that waited | The time so far | 4.5 | 0.6 to 1.8 | `takeover` |
 
 **The roofline.** Saves fall due at 100 a second on that campus, and each takes about 3 ms of the controller, beside 10% for beats. So a wait of T seconds takes T / 2 more to work off, and the first in line need not wait for that.
 With nothing to rebuild, T is 0.5 to elect, 0.6 for the last controller and 0.3 for the hellos' frames: about 2 s in all. Every second of rebuilding adds one and a half.
@@ -47,7 +47,7 @@ A campus that moved between two healthy emulated controllers made 4,113 captures
 | A hello lists the versions that a holder knows, and it is not told those again. That is 22,400 messages. | 1,499 | 1.18 | 7.7 | 162 |
 | Jobs that are saved and have their order are looked at 16 a turn, and not 200 | 1,512 | 0.69 | 6.7 | 112 |
 | News of every job is sifted once a turn. And a queued capture of a job with no plan yet is no longer stale at once, which had cost 280 writes to the ledger. | 1,512 | 0.71 | 6.1 | 66 |
-GCROW
+| No collection of garbage for 8 s, in the new leader too. It had taken 0.63 s of the deputy's first 4. **The load had also fallen, from 82 to 30.** | 1,512 | 0.20 | 4.2 | 0 |
 
 The first row flatters the old controller, which had reached only 3,252 of its jobs in that time. The rest of its rush came later.
 
@@ -66,7 +66,7 @@ That benchmark has all the jobs on one campus. In a third run, on cores that wer
 
 ## What is missed
 
-The 5 s are not shown. The leader's steps now come to about 3 s on these cores, where `takeover` assumed 2, so the slowest save would come after about SLOWEST s. The whole benchmark has not been run again, as it needs 32 cores.
+The 5 s are not shown. The leader's steps now come to about 3 s on these cores, where the rows above assume 2. The whole benchmark has not been run again, as it needs 32 cores.
 
 | Not built | It would spare |
 |---|---|
@@ -74,3 +74,17 @@ The 5 s are not shown. The leader's steps now come to about 3 s on these cores, 
 | A follower keeps its copy's checksum up, and its cold files merged | 0.4 s |
 | A follower keeps a whole core. Each part would have to follow writes that it did not make. | 0.9 s, which is spread evenly: 30 µs a job |
 | An inherited draft waits for its predecessor's time too. A new controller still saves every draft that it finds. | A rush that no benchmark has yet |
+
+## The simulator
+
+Two hours of `small-week`, not compiled, were profiled for a gain that both would share. There was none that is large, and nothing was changed for it.
+
+| Part | Share |
+|---|--:|
+| Reconciling jobs | 46% |
+| Of that: a running job's step; its copies; tidying its transfers | 18; 14; 8 |
+| The hosts' cores, of which working out their room is a quarter | 11% |
+| The broker | 8% |
+| The controller's chores; granting links | 5; 5% |
+
+Heartbeats do not show. The next thing to try is reconciling a job less often, which would change the results.
