@@ -130,8 +130,8 @@ def test_a_key_that_is_put_back_keeps_its_owner_its_mode_and_a_link_to_it(key, r
 
 
 def of_a_later_version(path):
-    (path / "format").write_text("3\n")  # one bit from ours
-    (path / "format.again").write_text("3\n3\n")
+    (path / "format").write_text("7\n")  # one bit from ours
+    (path / "format.again").write_text("7\n7\n")
 
 
 @pytest.mark.parametrize("names", [["format.again"], ["format", "format.again"]])
@@ -143,7 +143,7 @@ def test_a_later_versions_folder_is_refused_during_a_read_error_and_after_it(tmp
     of_a_later_version(tmp_path)
     with unreadable(*(tmp_path / name for name in names)), pytest.raises(TidepoolError, match="cannot read"):
         CopyStore(tmp_path, 2**30)
-    with pytest.raises(TidepoolError, match="version 3"):
+    with pytest.raises(TidepoolError, match="version 7"):
         CopyStore(tmp_path, 2**30)
 
 
@@ -159,7 +159,7 @@ def test_a_host_starts_on_unreadable_markers_and_mends_one_from_the_other(tmp_pa
     assert len(damage) == names.count("format") * len(names)  # at each start, if neither can mend the other
     (tmp_path / "format.again").unlink()  # as the log advises
     CopyStore(tmp_path, 2**30)
-    assert (tmp_path / "format").read_bytes() == b"2\n"
+    assert (tmp_path / "format").read_bytes() == b"3\n"
 
 
 async def run_briefly(file, stamp=None):
