@@ -12,10 +12,10 @@ class DiskReads:
     def __init__(self) -> None:
         self._era, self._last_pid = "", 0
 
-    def of(self, job: Job) -> str:
+    def of(self, job: Job, last_pid_at_freeze: int) -> str:
         """For `Frozen.reads`. A count can die with its process, so it also changes if any comes or goes."""
         before, self._last_pid = self._last_pid, int(read(LAST_PID))
-        if self._last_pid != before + _ENGINES_PIDS:
+        if last_pid_at_freeze != before + _ENGINES_PIDS:
             self._era = os.urandom(8).hex()
         try:
             total = sum(int(fields(f"/proc/{each.pid}/io")["read_bytes"]) for each in job.processes)

@@ -110,7 +110,7 @@ def serve(snapshots: Snapshots, exits: Exits, reads: DiskReads) -> None:
         status = read_proc(str(snapshots.command), "stat").rpartition(b")")[2].split()
         if status[:1] == [b"Z"]:  # and the reaper was frozen before it could tell
             init.report(f"zombie {exits.meant(os.waitstatus_to_exitcode(int(status[-1])))}")
-        init.report(f"held {confinement.limits_needed(job)} {reads.of(job)}")
+        init.report(f"held {confinement.limits_needed(job)} {reads.of(job, snapshots.last_pid_at_freeze)}")
         while os.read(0, 64) == b"still":
             init.end_if_signalled()
             if os.waitid(os.P_PID, job.engine, os.WEXITED | os.WNOHANG | os.WNOWAIT):

@@ -37,11 +37,13 @@ class Snapshots:
         self.image, self.fork = self._criu.image, self._criu.fork
         self._records: dict[str, Any] = {}
         self._is_restored = False
+        self.last_pid_at_freeze = 0
 
     def take(self, hold: "Callable[[Job], None]") -> None:
         """`hold` is called when the image is complete, and the job stays frozen until it returns."""
 
         def check(job: Job) -> None:
+            self.last_pid_at_freeze = int(read(LAST_PID))  # later ones are the engine's own threads
             waiters.judge(job.image)
             for part in self._parts:
                 part.check(job)
