@@ -229,7 +229,7 @@ async def test_the_system_keeps_its_own_files_and_a_job_cannot_add_to_them(wired
 
 @again_if_lost
 async def test_an_image_keeps_its_own_names_among_the_tripwires(wired, tmp_path):
-    make_root(root := tmp_path / "image/root")
+    make_root(root := tmp_path / f"image{len(wired.jobs)}/root")  # another at each try
     root.with_name("variables").touch()
     (root / "opt/tool").mkdir(parents=True)
     (root / "root").mkdir(0o700)
