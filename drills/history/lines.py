@@ -153,6 +153,12 @@ def met(run: Evidence) -> dict[str, int]:
     return {
         "reclaims that had to repeat nothing": sum(each.action is Action.RECLAIM for _, each in stops),
         "reboots that had to repeat nothing": sum(each.action is Action.SHUT_DOWN for _, each in stops),
+        "jobs taken over while their host was shut down": sum(
+            fault.action is Action.SHUT_DOWN and fault.begins < each["ended_at"] < fault.ends
+            for instances in run.instances.values()
+            for each in instances[:-1]
+            for fault in run.outages_of(each["host"])
+        ),
         "erased disks": sum(each.cause == ERASED for each in run.outages),
         "instances discarded whole": sum(not each.kept for each in every),
         "restores on a cut-off campus that were adopted": sum(

@@ -62,6 +62,7 @@ _WANTED = {
         *(f"faults on a host that was {each}" for each in AMBUSHES),
     ],
     "promises-islands": [*_SNAPSHOTS, "random ends", "restores on a cut-off campus that were adopted"],
+    "promises-absences": [*_SNAPSHOTS, "jobs taken over while their host was shut down"],
     "promises-holds": ["holds"],
     "promises-requests": ["saves of new work on request", "holds", "tokens revoked"],
     "promises-backlog": [*_SNAPSHOTS, "jobs left in the queue"],

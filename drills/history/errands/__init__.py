@@ -27,6 +27,7 @@ ERRANDS: dict[str, list[Callable[[Scene], Coroutine[Any, Any, None]]]] = {
     "promises-reboots": [read_spools, run_fickle_jobs],
     "promises-trials": [read_spools, run_fickle_jobs],
     "promises-islands": [read_spools, run_fickle_jobs],
+    "promises-absences": [read_spools, run_fickle_jobs],
     "promises-deposed": [cut_off_leaders],
     "promises-upkeep": [drain_labs, limit_hosts, age_certificates, take_backups],
     "promises-vaults": [take_stock, read_back],
