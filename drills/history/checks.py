@@ -52,6 +52,7 @@ PROMISES: dict[str, list[Check]] = {
         lines.only_adopted_instances_commit,
         lines.the_end_is_the_committed_lines,
         lines.only_the_committed_end_is_notified,
+        usage.a_discarded_trial_is_not_charged,
     ],
     "Departures": [lines.a_reclaim_or_a_reboot_repeats_no_step],
     "P4 Admission": [

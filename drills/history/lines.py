@@ -29,6 +29,15 @@ class Spool:
     def span(self) -> tuple[float, float]:
         return min(self.kept + self.lost), max(self.kept + self.lost)
 
+    def is_credited(self, run: Evidence, at: float) -> bool:
+        """Whether the history has the job on that host then, and not as a discarded trial."""
+        slack = _CLOCKS_DIFFER_SECONDS
+        return any(
+            each["started_at"] - slack <= at <= (each["ended_at"] or math.inf) + slack
+            for each in run.instances.get(self.job, ())
+            if each["host"] == self.host
+        )
+
 
 def spools(run: Evidence) -> list[Spool]:
     """Of the jobs that ended."""
@@ -50,12 +59,7 @@ def spools(run: Evidence) -> list[Spool]:
 def only_adopted_instances_commit(run: Evidence) -> Iterator[str]:
     """A line in the output was printed on a host, and at a time, that the history credits."""
     for spool in spools(run):
-        if spool.kept and not any(
-            each["started_at"] - _CLOCKS_DIFFER_SECONDS <= max(spool.kept)
-            and max(spool.kept) <= (each["ended_at"] or math.inf) + _CLOCKS_DIFFER_SECONDS
-            for each in run.instances.get(spool.job, ())
-            if each["host"] == spool.host
-        ):
+        if spool.kept and not spool.is_credited(run, max(spool.kept)):
             yield (
                 f"job {spool.job} committed what {spool.host} printed at {run.when(max(spool.kept))}, "
                 "where its history has at most a discarded trial"

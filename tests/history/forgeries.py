@@ -119,6 +119,7 @@ FORGERIES = {
         spooled() | {"notice": Notified("1.end", "1", "succeeded", "", at=25)},
         spooled() | {"trial's": Notified("1.early", "1", "failed", "exited with code 3", at=31)},
     ],
+    usage.a_discarded_trial_is_not_charged: [spooled() | charged(29)],
     lines.a_save_outlasts_a_reboot_of_all: [erased("b1", "c1")],
     borders.restricted_bytes_stay_on_their_campuses: [
         {"marked": MARKED, "seen": Sighting("a1", where, what, at=5)}

@@ -6,7 +6,7 @@ import pytest
 from click.testing import CliRunner
 from msgspec import json, structs
 
-from drills.history import disruption, lines, saved
+from drills.history import disruption, lines, saved, usage
 from drills.history.__main__ import main
 from drills.history.checks import PROMISES, breaches
 from drills.history.testimony import (
@@ -150,6 +150,10 @@ def test_sound_departures_pass(changes):
 
 def test_the_host_that_made_a_trials_draft_may_hold_it():
     assert saved.two_labs_hold_each_save not in breaches(evidence(adopted_with("a1", "b1")))
+
+
+def test_a_charge_for_the_time_of_printing_passes():
+    assert usage.a_discarded_trial_is_not_charged not in breaches(evidence(spooled() | charged(21)))
 
 
 def test_every_check_has_a_forgery():
