@@ -1,0 +1,39 @@
+"""A reclaimed host's last capture is awaited only while that is quicker than doing its work again."""
+
+from math import inf
+
+import pytest
+from msgspec.structs import replace
+
+from drills.chaos.layout import MIB, Desktop, grid
+from tests.chaos.scripted import LONG, Pool
+from tests.site.test_site_room import grown
+from tidepool.host.core.events import Lending
+from tidepool.model.fleet import CampusPlan
+
+
+@pytest.mark.parametrize(("unsaved_seconds", "is_saved"), [(10, False), (600, True)])
+def test_a_thin_link_carries_a_last_capture_only_if_it_holds_much_work(unsaved_seconds, is_saved):
+    runner = Desktop("runner", "north", "north-a", network_rate=100 * MIB)  # which makes no drafts
+    plans = (CampusPlan("north", uplink=2 * MIB), CampusPlan("south"))
+    pool = Pool((runner, *grid("south", 3, 1)), plans)
+    south = [each for each in pool.machines.values() if each.desktop.campus == "south"]
+    for machine in south:
+        machine.lend(False)
+    pool.run(5)
+    job = pool.submit(replace(LONG, size=MIB), checkpoint_every=None)
+    pool.until_state(job, "running")
+    for machine in south:
+        machine.lend(True)
+    pool.until_saved(job)
+    kept = pool.controllers["north-site"].core._campuses["north"].state.jobs[job]
+    kept.rest_until = inf  # no more saves
+    grown(pool, job, 64)
+    pool.run(unsaved_seconds)
+    saved = pool.oracle.records[job].checkpoint
+    agent = pool.runner(job).agent
+    pool.runner(job).is_lent, pool.starts(job)[0].mishap = False, "its host was reclaimed"
+    agent.process.run(agent.tell, Lending(False, saves=True))  # `lend` may draw an owner who kills
+    kept.rest_until = 0.0
+    pool.until(lambda: len(pool.starts(job)) == 2, 200 if is_saved else 30)
+    assert (pool.starts(job)[1].origin != saved) == is_saved
