@@ -54,10 +54,39 @@ Real: a twelfth of each program's pages, of those that changed in 10 s, or of al
 Level -3 spared Java a fifth of the CPU for a fifth more bytes. Links cost more lost time than CPU does, so level 1 stayed.
 The planes are made by four riffles of 16-byte vectors, so one path serves every x86_64 CPU. The loop calls the libzstd inside the package `zstandard`: the system's would be a new demand on every host, and its headers on every build.
 
-RESULTS
+## On a pool
+Real, by `drills.bench.real_programs`, on two or four cores of that Xeon at a load of 30 to 100. The releases did not alternate, and 0.5.1 had the lower load. The later runs also have [a new pause](pause-by-shape.md).
+Cells are ranges over one or two runs of two saves: 0.5.1, then now.
+
+| | Java | PyTorch | minimap2 | Stencil |
+|---|--:|--:|--:|--:|
+| CPU s for each GB changed | 16.5 to 19.8; 11.2 to 13.0 | 18.9 to 20.5; 12.4 to 16.3 | | 17.7 to 22.5; 12.7 to 13.9 |
+| Roofline | 3.6 to 4.7 | 4.5 to 4.8 | | 4.1 to 4.3 |
+| CPU s of a save | | | 2.9 to 3.2; 2.4 to 4.1 | |
+| MB that a holder receives | 75; 65 to 76 | 944; 906 | 4.1; 3.5 | 804; 713 |
+| Its writes, over that | 5.6; 1.01 | 1.19; 1.03 | 4.9; 1.13 to 1.18 | 1.32; 1.02 |
+| The agent's peak, over the job | 1.92; 1.10 to 1.14 | 3.05; 1.17 | 2.16; 1.13, and 0.15 after its first save | 2.81; 1.12 |
+
+**The targets for CPU are missed.** Beside Java's 12.1 s, CRIU with borg took 11.2, and with tar 12.4. The changes were not timed one by one on a pool.
+The simulator charges these figures times 0.72, which is what brings 0.5.1's to those that it was fitted to.
+
+A profile of one save of the stencil, 1.02 GB, has no peak. CPU s:
+
+| | Runner | First holder | Second |
+|---|--:|--:|--:|
+| libzstd and our C | 3.1 | 0.2 | 0.2 |
+| The kernel | 1.1 | 1.2 | 0.7 |
+| Python and numpy | 1.3 | 1.4 | 1.2 |
+| The cipher and BLAKE3 | 0.6 | 0.9 | 0.5 |
+| libc, mostly copying | 0.7 | 0.2 | 0.1 |
+
+We had guessed that Python's share of a frame of 3 MB would not count. It is 3.5 ms on a holder, and 3.9 s of the 13.5 in all. Longer frames, or one native call for each, are the next step.
+Of minimap2's 2.7 s on its runner, the scan took 0.6. About 1.2 went on reading and comparing, probably in the check of its mounted data at each save.
+
+Stores and transfers of 0.5.1 were tried against this code in four mixes of runner, relay and second holder, with drafts, XOR and an upgrade midway. Every restore was exact. That was with each release's own modules, and no whole pool.
 
 ## What is left
 - A first capture holds the whole job, so an agent's peak over its life is about 1.1 times the job even where little changes later.
-- Each save writes its whole record, about 0.06% of the state. That is most of the excess in minimap2's writes.
+- Each save writes its whole record, about 0.06% of the state. That is probably most of the excess in minimap2's writes.
 - Pages that spill are packed a block at a time in the pause, and again when they are sent. They still go to the disk ([2570](bugs/2570-captures-spill-to-disk.md)), and the kernel still writes back a job's own mapped files ([3090](bugs/3090-directories-on-the-disk-wear-it-out.md)).
 - A runner that sends one capture to two hosts itself packs it twice.

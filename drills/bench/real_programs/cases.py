@@ -56,7 +56,7 @@ def measure_program(program: Program, plan: Plan, figures: Figures) -> None:
     job.wait_for_steps(WARM_STEPS)
     job.wait_for_first_save()  # the pool's own, which would fall among the timed ones
     pages.scan(job.processes())
-    whole = best_packing(pages.sample)
+    whole, first_peak = best_packing(pages.sample), job.agents_peak()
     job.save()
     for _ in range(plan.saves):
         time.sleep(GAP_SECONDS)
@@ -73,7 +73,8 @@ def measure_program(program: Program, plan: Plan, figures: Figures) -> None:
         figures["sent"].append(spent["carried"] / 2 / 1e6)
         figures["writes"].append(spent["written"] / spent["carried"])
     figures["size"].append(pages.size / GB)
-    figures["memory"].append(job.agents_peak() / pages.size)
+    figures["memory"].append(max(first_peak, peak := job.agents_peak()) / pages.size)
+    figures["memory/after the first save"].append(peak / pages.size)
     if plan.restores:
         saved = job.committed()
         seconds = job.lose_host()

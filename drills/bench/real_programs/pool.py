@@ -67,7 +67,10 @@ class Job:
         return list(process_tree.tree(self.witness))
 
     def agents_peak(self) -> float:
-        return resident_mib(self._runner, "VmHWM") * 2**20
+        """Since the last call."""
+        peak = resident_mib(self._runner, "VmHWM") * 2**20
+        Path(f"/proc/{self._runner}/clear_refs").write_text("5")
+        return peak
 
     def evict(self, name: str) -> None:
         """Takes one of the job's files out of the page cache, which keeps whatever the agent has mapped."""
