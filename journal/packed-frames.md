@@ -61,11 +61,11 @@ Cells are ranges over one or two runs of two saves: 0.5.1, then now.
 | | Java | PyTorch | minimap2 | Stencil |
 |---|--:|--:|--:|--:|
 | CPU s for each GB changed | 16.5 to 19.8; 11.2 to 13.0 | 18.9 to 20.5; 12.4 to 16.3 | | 17.7 to 22.5; 12.7 to 13.9 |
-| Roofline | 3.6 to 4.7 | 4.5 to 4.8 | | 4.1 to 4.3 |
+| Roofline | 3.6 to 4.7 | 3.9 to 4.8 | | 4.1 to 4.3 |
 | CPU s of a save | | | 2.9 to 3.2; 2.4 to 4.1 | |
-| MB that a holder receives | 75; 65 to 76 | 944; 906 | 4.1; 3.5 | 804; 713 |
+| MB that a holder receives | 75; 65 to 76 | 944; 905 to 918 | 4.1; 3.5 | 804; 713 |
 | Its writes, over that | 5.6; 1.01 | 1.19; 1.03 | 4.9; 1.13 to 1.18 | 1.32; 1.02 |
-| The agent's peak, over the job | 1.92; 1.10 to 1.14 | 3.05; 1.17 | 2.16; 1.13, and 0.15 after its first save | 2.81; 1.12 |
+| The agent's peak, over the job | 1.92; 1.10 to 1.14 | 3.05; 1.17 to 1.18 | 2.16; 1.13, and 0.15 after its first save | 2.81; 1.12 |
 
 **The targets for CPU are missed.** Beside Java's 12.1 s, CRIU with borg took 11.2, and with tar 12.4. The changes were not timed one by one on a pool.
 The simulator charges these figures times 0.72, which is what brings 0.5.1's to those that it was fitted to.
