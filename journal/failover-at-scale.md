@@ -66,7 +66,15 @@ That benchmark has all the jobs on one campus. In a third run, on cores that wer
 
 ## What is missed
 
-The 5 s are not shown. The leader's steps now come to about 3 s on these cores, where the rows above assume 2. The whole benchmark has not been run again, as it needs 32 cores.
+**The 5 s are missed.** The leader's steps now come to about 3 s on these cores, where the rows above assume 2. With `--outage 3`, side by side on three fresh seeds:
+
+| | Median, s | Worst, s | Over 5 s |
+|---|--:|--:|--:|
+| Before | 1.27, 1.27, 1.37 | 9.4, 8.6, 9.9 | 328, 261, 395 |
+| Now | 0.81, 0.76, 0.87 | **7.2, 6.7, 7.1** | 170, 145, 136 |
+
+With 12 emulated jobs (`emulated --hosts 24 --interval 2 --queued 0 machine`) the slowest save took 0.9 s. That kills processes, which is noticed sooner than a loss of power.
+The whole benchmark has not been run again, as it needs 32 cores.
 
 | Not built | It would spare |
 |---|---|

@@ -36,3 +36,7 @@ The leader's lease, the controllers' patience and their beats were shortened tog
 | 0.6 | 3.1 to 10.5 | 8 |
 
 None keeps the promise, and the shortest has the worst case. So it was not kept.
+
+## At scale
+
+With 32,000 jobs there were [other causes](../failover-at-scale.md). Some are gone, and the five seconds are still missed there too.
