@@ -99,6 +99,8 @@ class Agent(Shell):
         for effect in self.core.handle(event, self.process.now):
             self._do(effect)
         if isinstance(event, events.Lending) and not event.lending:
+            for worker in self.workers.values():
+                worker.halt_if_standing()
             require(not self.executing, "the owner", f"{self.machine.node} runs a job after a reclaim")
         if isinstance(event, events.MemoryWanted):
             kept = [each.run.job for each in self.workers.values() if each.is_halted and not each.run.fate]

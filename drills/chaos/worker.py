@@ -87,6 +87,7 @@ class Worker:
                 self._halt()
                 self._agent.process.after(PAUSE_SECONDS, self._agent.tell, events.SafePoint(*self._names))
             case effects.Continue():
+                require(not self.is_halted, "the owner", f"{self.run.job} was let go on after a reclaim")
                 self._stands = False
                 self._may_go_on.give(None)
                 self._answer_soon()
@@ -111,6 +112,12 @@ class Worker:
                 if self.run.machine.is_lent and not (self.is_halted or self._stands):
                     self.run.fate = self.run.fate or Outcome(Cause.TIME_LIMIT)
                 self._halt()
+
+    def halt_if_standing(self) -> None:
+        """A job that a reclaim finds stopped for its last capture needs no `Halt`, but must stay stopped."""
+        if self._stands and self.run.is_executing:
+            self.is_halted = True
+            self._halt()
 
     def _is_near_limit(self, capture: effects.Capture) -> bool:
         record = self._world.oracle.records.get(self.run.job, self._order.record)
