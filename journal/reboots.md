@@ -68,6 +68,7 @@ With 30 jobs, and the broker and controller rebooting too, it was none of 6,010 
 - **The agent first asked `systemctl list-jobs` itself.** That answered at a restart, and not in a real reboot, even with the unit ordered after the bus. So every reboot would have passed for a power-off. Root now asks, in `ExecStop`. The stand-in for `systemctl` in the tests could not have shown this.
 - **logind's lock for a suspend gives 5 s,** too little to write gigabytes. A unit before `sleep.target` has no such limit, and reuses the whole stop.
 - **The first wait was keyed on the rescue that it then called off,** so orders went round for ever. The simulator found that, and 130 seeds of the fault simulation had not.
+- **A hand-over's own bytes were counted as the queue ahead of it.** One of 10 to 20 s was begun, found too slow and given up, over and over (seed 8200255 with `--dear-writes --reboots`). Its own copies are now left out of the estimate.
 - **A stopping agent ignored a reclaim,** which mattered once jobs could work on. The fault simulation found that.
 - The check of a job's software and data (6802) could be left until after the boot only if the cache outlasted it, and what was wrong in memory would go unseen. So the shutdown waits for it.
 

@@ -146,3 +146,12 @@ def test_jobs_and_copies_leave_an_erased_lab_before_a_declared_restart():
     assert labs() & pool.layout.erased
     pool.run(495 - pool.clock.now)
     assert not labs() & pool.layout.erased
+
+
+def test_a_hand_over_is_not_given_up_for_the_queue_that_it_makes_itself():
+    labs = tuple(LabPlan(f"north-{letter}", link=5 * MIB) for letter in "abcd")
+    pool = Pool(grid("north", 4, 2), (CampusPlan("north", labs=labs),), imitates_snapshots=True)
+    job = pool.saved_job(HEAVY, checkpoint_every=None)
+    pool.run(60)
+    reboot(pool, runner := pool.runner(job))
+    assert repeated(pool, job, 60) == 0 and pool.runner(job) is not runner

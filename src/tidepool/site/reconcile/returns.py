@@ -66,9 +66,8 @@ class Returns:
         state, holders, proposal = self._state, job.save.holders, instance.proposal
         is_last = proposal is not None and (proposal.must_be_saved or instance.ending is not None)
         if runner.back_in and (parked_on(job, runner) or not is_last):
-            route = job.way_to_holders or [link.outward for link in runner.links[:2]]
-            seconds = max((link.owed_bytes + job.size) / link.budget for link in route)
-            is_quicker = seconds < QUICK_SAVE_SECONDS and runner.back_in > RESTORE_SECONDS
+            is_quick = self._seconds_to_save(job, runner) < QUICK_SAVE_SECONDS
+            is_quicker = is_quick and runner.back_in > RESTORE_SECONDS
             if not (is_quicker and all(host.takes_more for host in holders)) or state.detector.are_many_due():
                 self._set_aside(job)
                 return True
@@ -84,6 +83,14 @@ class Returns:
         if runner.is_erased_now or self._keeper.to_holders(job):
             self._ask_to_stay(job, runner, works_on=runner.is_erased_now and is_early)
         return runner.is_erased_now and is_early
+
+    def _seconds_to_save(self, job: Job, runner: Host) -> float:
+        """Its own copies are no part of the queue, or beginning the save would be a reason to give it up."""
+        own = [leg.flow for shipment in self._keeper.to_holders(job) for leg in shipment.legs]
+        return max(
+            (link.owed_bytes - sum(flow.owed for flow in own if link in flow.links) + job.size) / link.budget
+            for link in job.way_to_holders or [each.outward for each in runner.links[:2]]
+        )
 
     def _ask_to_stay(self, job: Job, runner: Host, *, works_on: bool = False) -> None:
         clock, (asked_at, was_working) = self._state.clock, job.run.asked_to_stay
