@@ -116,6 +116,7 @@ class Worker:
     def halt_if_standing(self) -> None:
         """A job that a reclaim finds stopped for its last capture needs no `Halt`, but must stay stopped."""
         if self._stands and self.run.is_executing:
+            self._world.note("a reclaim found a job stopped for its last capture")
             self.is_halted = True
             self._halt()
 
