@@ -263,6 +263,20 @@ def test_a_job_that_cannot_start_does_not_wait_for_ever_for_the_word_of_a_broken
     pool.until_state(pool.submit(Program(starts=False)), "failed", 600)
 
 
+def test_a_job_that_cannot_start_soon_tries_a_host_that_has_been_mended():
+    pool = Pool(lab("north-a", 3))
+    mended, *others = pool.machines.values()
+    spoil(pool, mended.node, Cause.HOST_FAULT)
+    for each in others:
+        each.lend(False)
+    job = pool.submit(Program(starts=False))
+    pool.until(lambda: sum(run.met_a_broken_host for run in pool.oracle.runs.values()) == 3, 3000)
+    mended.trouble = None
+    for each in others:
+        each.lend(True)
+    pool.until_state(job, "failed", 240)
+
+
 def test_a_job_that_cannot_start_uses_its_retries_without_ever_longer_waits():
     pool = Pool(lab("north-a", 2))
     pool.until_state(pool.submit(Program(starts=False), retries=10), "failed", 120)

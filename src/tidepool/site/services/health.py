@@ -199,7 +199,11 @@ class Health:
         return list(dict.fromkeys((*recorded, *(known.failures if known else ()))))
 
     def times_failed_on(self, job: Job, host: Host) -> int:
-        return self._jobs[job.id].counts.get(host, 0) if job.id in self._jobs else 0
+        """A failed start counts for more, as a program stays missing, while a host's own trouble passes."""
+        known = self._jobs.get(job.id)
+        if known is None or host not in known.failures:
+            return 0
+        return known.counts.get(host, 0) + REPEATED * (known.failures[host].kind is Kind.START)
 
     def last_failure(self, job: Job) -> Failure | None:
         known = self._jobs.get(job.id)
