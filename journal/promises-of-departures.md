@@ -39,9 +39,8 @@ All are real, on nine hosts that shared four cores of a machine with a load of 3
 | `reboots` 11 | 39 | 26 | Two of 24 stops repeated work (9660) |
 | `trials` 6, 9, 12 | 158 | 117 | Held. In the first, the witness stopped following one job too early. |
 | `islands` 4 | 25 | 25 | Held, but so many hosts were reclaimed that the campus could restore nothing. Its faults were rewritten. |
-ISLANDS
+| `islands` 7, 13 | 18 | 29 | Held, with 8 restores on the cut-off campus adopted |
 | `absences` 10 | 15 | 18 | Held |
-RECLAIMS
 
 Jobs were running again 1 to 35 s after a reclaim, and up to 45 s after a reboot of some 5 s, mostly among other faults.
 
