@@ -55,4 +55,5 @@ Jobs were running again 1 to 35 s after a reclaim, and up to 45 s after a reboot
 - A campus is not charged while it is cut off, which would hide a charge for its rivals: 280 s that was added to such a run went unseen.
 - With a harsh fault anywhere before the next save, no repeat is judged. So `trials` judges almost none.
 - A reboot soon after a restore is shown as "could not run", and one such job waited 9 s. The history of a parked job says that its host was lost.
+- In both runs of `islands`, a job with nothing saved made no draft in the first 15 s of a cut. Its host was then killed, and it started again only at the heal, 27 s later. The controller died meanwhile. So the adopted restores were after reclaims and reboots, and kills are left to `promises-alone`.
 - No run cut real power, had VMs, failed a broker over, or kept a campus cut off for over five minutes with these faults.
