@@ -41,6 +41,7 @@ All are real, on nine hosts that shared four cores of a machine with a load of 3
 | `islands` 4 | 25 | 25 | Held, but so many hosts were reclaimed that the campus could restore nothing. Its faults were rewritten. |
 | `islands` 7, 13 | 18 | 29 | Held, with 8 restores on the cut-off campus adopted |
 | `absences` 10 | 15 | 18 | Held |
+| `reclaims` 14 | 14 | 29 | Held, and none of 17 reclaims repeated a step |
 
 Jobs were running again 1 to 35 s after a reclaim, and up to 45 s after a reboot of some 5 s, mostly among other faults.
 
