@@ -3,6 +3,7 @@
 import os
 import time
 from contextlib import suppress
+from random import Random
 
 import pytest
 
@@ -12,7 +13,8 @@ from tests.live_folders import found_in
 
 pytestmark = pytest.mark.timeout(180)
 
-MARK = b"a page that never changes. " * 100
+FIXED = Random(0).randbytes(2**19)  # which does not compress, and so can be found in a pack
+MARK = FIXED[2**18 :][:64]
 UNTIL_TOLD = f"until [ -e /tmp/finish-$TIDEPOOL_JOB ]; do date +%N > count; {EXIT_IF_DUE}; sleep 0.1; done"
 
 
@@ -33,7 +35,7 @@ def flip_wherever(folder, content):
 @both_ways
 def test_rot_on_every_holder_is_named_and_repaired_while_the_runner_lives(up):
     world = up()
-    (world.folder / "fixed").write_bytes(MARK)
+    (world.folder / "fixed").write_bytes(FIXED)
     job = world.submit(
         *world.saving,
         "-i",
@@ -70,7 +72,7 @@ def test_rot_on_every_holder_is_named_and_repaired_while_the_runner_lives(up):
     before = world.next_save(job)
     world.local("kill", before.host)
     restored = world.node(world.restored(job, before).host)
-    assert [path.read_bytes() for path in found_in(restored, f"data/work/*/{world.work}/fixed")] == [MARK]
+    assert [path.read_bytes() for path in found_in(restored, f"data/work/*/{world.work}/fixed")] == [FIXED]
 
 
 @both_ways
