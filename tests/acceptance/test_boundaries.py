@@ -36,7 +36,8 @@ python3 -c 'import socket, sys; print(socket.socket().connect_ex((sys.argv[1], i
 def test_a_job_reaches_nothing_outside_and_its_links_lead_capture_and_fetch_nowhere(up, tmp_path, kind):
     world, home, secret = up(), tmp_path / "home", secrets.token_hex()
     home.mkdir()
-    (home / "diary").write_text(secret)
+    noise = secrets.token_bytes  # or a pack would compress the secret out of sight
+    (home / "diary").write_bytes(diary := noise(2**18) + secret.encode() + noise(2**18))
     broker = Folder.load(world.node("broker1")).address.split(":")
     flags = (f"--checkpoint={kind}", "--checkpoint-every=1s")
     job = world.submit(*flags, "--", "sh", "-c", LINKER, "linker", home, world.path, *broker)
@@ -55,7 +56,7 @@ def test_a_job_reaches_nothing_outside_and_its_links_lead_capture_and_fetch_nowh
     world.run("fetch", job, tmp_path / "results")
     fetched = {entry.name: os.readlink(entry) for entry in os.scandir(tmp_path / "results")}
     assert fetched == {"file": f"{home}/diary", "folder": str(home), "keys": "../../../../credentials"}
-    assert [(file.name, file.read_text()) for file in home.iterdir()] == [("diary", secret)]
+    assert [(file.name, file.read_bytes()) for file in home.iterdir()] == [("diary", diary)]
 
 
 async def test_a_host_that_talks_nonsense_or_speaks_for_anothers_job_changes_nothing(up, tmp_path):
