@@ -141,9 +141,11 @@ async def test_a_job_with_a_debugger_in_it_can_be_frozen(start):
     source = (
         "if not (child := os.fork()):\n"
         "    libc.ptrace(0, 0, 0, 0)\n    while True: os.kill(os.getpid(), signal.SIGUSR1)\n"
-        "for turn in range(50):\n    os.waitpid(child, 0); libc.ptrace(7, child, 0, 0); turn % 10 or offer()"
+        "for turn in range(50):\n"
+        "    os.waitpid(child, 0); libc.ptrace(7, child, 0, 0); turn % 10 or offer()\n"
+        "os.kill(child, signal.SIGKILL)\nwhile os.WIFSTOPPED(os.waitpid(child, 0)[1]): pass"
     )
-    job = await start(["python3", "-c", OPENING + source], leftovers="kill")
+    job = await start(["python3", "-c", OPENING + source])
     for _ in range(5):
         await job.reach_safe_point()
         await capture(job.sandbox)

@@ -17,6 +17,7 @@ from tidepool.model.spec import JobSpec
 @pytest.fixture
 async def machine(tmp_path, monkeypatch):
     """With firmware alone."""
+    monkeypatch.setenv("TIDEPOOL_DUE", str(tmp_path / "due"))  # as the sandbox does
     monkeypatch.chdir(tmp_path)
     monkeypatch.setattr(monitor, "LOG", tmp_path / "log")
     for name in ("status", "console", "disk"):
