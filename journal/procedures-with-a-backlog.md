@@ -43,3 +43,11 @@ every job for that label, and its message left out the feature. Such a host must
 **A wrong guess.** Two of those runs ended with new brokers' vaults still catching up after 240 s, at about 50 kB/s. That is a vault's floor while saves fill an uplink, so we booked half of the uplink for the filling.
 The run failed as before. With the refusals mended, the log of shares showed saves taking almost none of that link, and the vaults filled at 600 kB/s. The refused submissions, repeated five times a second with their uploads, are the likely load.
 The booking is `experiments/booked_vault_fill.patch`. It may yet pay where saves do fill an uplink, which was not measured.
+
+With that mended, `restore-0.3.0` passed. On 0e51fb23, with packs and trials, so did `restore-0.5.1` and the upgrades from 0.5.1, 0.5.0, 0.4.0 and f0639de. `drills.upgrade --old 7b7da0f5` passed on bcb6132d.
+
+| Run on 0e51fb23 | Result |
+|---|---|
+| `restore-0.4.0` | Failed: after its last kill, the pool took no job or saved none for 240 s. Not traced. |
+| `restore-0.5.0` | Failed: one job was still held for a host that might have a later save. Not traced. |
+| `restore-f0639de`, `upgrade-0.3.0` | Stopped for lack of time |

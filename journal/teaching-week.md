@@ -1,7 +1,7 @@
 # The teaching week, and a simulator that can run it
 
-**On the week's twin, Tidepool loses 12 to 14% of its jobs' time, and a checkpoint server 5.2%.** The target is 3%. Two thirds of the loss is the undeclared reboot.
-All figures are simulated, at e5287659, whose scheduling is 0.5.1's but for the first form of [8301](bugs/8301-a-grown-job-misses-its-last-save.md)'s fix.
+**On the week's twin, Tidepool at first lost 12 to 14% of its jobs' time, and a checkpoint server 5.2%.** The target is 3%. Two thirds of the loss was the undeclared reboot.
+[One later run](#with-reclaims-parking-trials-sharing-and-packs) lost 2.9%. The other figures are simulated, at e5287659, whose scheduling is 0.5.1's but for the first form of [8301](bugs/8301-a-grown-job-misses-its-last-save.md)'s fix.
 
 ## The problem
 
@@ -80,6 +80,22 @@ Under a backlog the server loses 13.7% over a day, with a goodput of 93%. Tidepo
 It redoes 1.70 points and waits 2.07 for room. Classes cost it 1.95, the reboot 0.96 and churn 0.76. Its jobs of 8 GB lose 9.0%, and the rarest CPU class 7.0.
 The lab of 300 took about 600 jobs each time, and the median one found no room until the power came back. The twin does not show that.
 Tidepool's own run at that size covered only two hours of an evening, which say nothing of the week.
+
+## With reclaims, parking, trials, sharing and packs
+
+At 6f9e0d85 the twin lost **2.9%** on seed 61207, where it had lost 13.5. That is one seed, which nothing was tuned on, and 165 of its 168 hours.
+It predates the overlap of a restore with its transfer, and the rule that drops a reclaim's capture on a thin link. The server was not run again with the new costs of packing.
+
+| Points | Redone | Restoring | Links | Room | Stranded | CPU, pauses | p95 |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| Now | 0.32 | 0.14 | 0.61 | 0.98 | 0.41 | 0.40 | 10.7 |
+
+- Classes cost 1.31 points, the campus's power cut 0.49, the reboot 0.31 and churn 0.30. So room is now the largest part.
+- Seven jobs started over, all before their first save. The target is none.
+- Saves were 56 minutes old on average (p99: 4.3 hours), and a host wrote 76 GB a day (the worst 205). The targets are 45, 2.5, 60 and 120.
+- Jobs of 8 GB lost 6.9%, and the campus of 19 hosts 4.9%. One campus's busy share was 70 points from the pool's.
+- The lab's power cut hit one job, so this run says nothing of it.
+- An erased host now puts off its reboot until others can take its jobs ([reboots.md](reboots.md)). The server's hosts do not.
 
 ## The simulator's speed
 
