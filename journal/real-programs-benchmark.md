@@ -61,3 +61,69 @@ Single pairs of `stat` ranged from -28 to 45%, so a target of 3% needs `drills.b
 - **The unchanged file was not shown to be cold.** It is synced and dropped with `posix_fadvise` before each save, yet the runner read nothing from disk. We guessed that the agent's mapping kept the pages. That was half of it: the job's whole directory was in `/dev/shm`. That case now has a small `/dev/shm`, pages the agent's mapping out, and fails unless `fincore` finds the file cold. The table's row is of a file in memory.
 - Ending a job with SIGTERM from outside made the pool restore it, as after a fault. The parent process now waits for a file.
 - The pool's own first save comes at 20 s even after a requested one, so the timed saves wait for it.
+
+## 0.5.1 beside 0.6.0
+
+Real: 7b7da0f5 (old) and 64bc2a5f (new) took turns, three runs each with no warm-up, both driven by the new benchmark through `--tidepool`. The machine was an AMD EPYC VM of 32 cores
+that ran nothing else. Eight cases ran at once, on four cores each and one disk, as with `--at-once 8`, and a script around it ended each run at 335 s. Ranges span all runs, with two timed saves a run, or one for the forked and cold shapes.
+The peers ran once in each of the new version's runs. Rooflines are from those runs too. **Missed targets are bold.**
+
+The VM's own host was busy in two runs: its CPUs waited 590 s in all in the old version's third, and 199 s in the new one's second, against 2 to 27 s in the others. Those runs stay in, and gave many of the worst figures.
+
+| | Target | Java | PyTorch | minimap2 | Stencil |
+|---|--:|--:|--:|--:|--:|
+| Memory, GB; changed, % | | 1.1; 40 to 42 | 1.4; 80 | 1.36; 1.4 | 1.56; 66 |
+| CPU s for each GB changed: old | | 11.1 to 17.7 | 11.2 to 13.3 | | 12.3 to 16.1 |
+| New | 6 | **8.1 to 10.1** | **8.9 to 15.1** | | **7.9 to 10.7** |
+| Roofline | | 2.5 to 3.7 | 4.1 to 5.4 | | 3.3 to 3.7 |
+| CRIU with tar | | 14.2 to 17.2 | 15.7 to 21.2 | | 21.7 to 25.4 |
+| With borg | | 9.9 to 14.4 | 10.5 to 12.2 | | 10.1 to 14.3 |
+| With restic | | 15.9 to 31.1 | 13.2 to 19.0 | | 13.7 to 15.3 |
+| New over the best peer, run by run | 0.5 | **0.69 to 0.86** | **0.87 to 1.12** | **0.51 to 0.62** | **0.72 to 0.83** |
+| CPU s of a save: old | | 4.7 to 8.1 | 12.2 to 14.5 | 1.7 to 2.4 | 12.6 to 16.5 |
+| New | 1, for minimap2 | 3.4 to 4.1 | 9.8 to 16.6 | **1.7 to 2.5** | 8.1 to 11.0 |
+| Roofline | | 1.0 to 1.5 | 4.5 to 5.9 | 0.25 to 0.32 | 3.3 to 3.8 |
+| The best peer | | 5.6 to 7.9 | 11.5 to 13.3 | 3.0 to 4.7 | 10.4 to 14.7 |
+| A holder's writes, over what it receives: old | | 5.1 to 5.6 | 1.2 | 3.6 to 4.9 | 1.3 |
+| New | 1.1 | 1.01 | 1.02 to 1.04 | 0.89 to 1.05 | 1.01 to 1.02 |
+| The agent's peak, over the job's memory: old | | 2.0 to 2.1 | 3.0 | 2.2 | 2.8 |
+| New | 1.1; 0.2 for minimap2 | **1.18 to 1.20** | **1.18 to 1.19** | **1.14** | **1.13** |
+| The pause, s: old | | 0.34 to 0.62 | 0.35 to 0.47 | 0.28 to 0.42 | 0.36 to 1.37 |
+| New | 0.25 | **0.28 to 0.37** | **0.31 to 0.46** | 0.18 to **0.34** | **0.26 to 0.40** |
+| Roofline | | 0.04 to 0.05 | 0.05 to 0.06 | 0.05 to 0.06 | 0.06 |
+| CRIU | | 0.63 to 0.94 | 0.69 to 0.88 | 0.66 to 1.7 | 0.59 to 0.84 |
+| A killed host to computing, s: old | | 2.9 to 9.6 | None | 2.6 to 2.8 | 2.6 to 4.2 |
+| New | 1.5 | 1.2 to **1.6** | **2.4, 5.1,** and none | 1.2 to **2.0** | 1.1 to 1.45 |
+| Roofline | | 0.32 to 0.45 | 0.70 to 1.0 | 0.54 to 0.61 | 0.36 to 1.6 |
+| The best peer, with no loss to notice | | 2.5 to 3.0 | 2.8 to 3.5 | 3.0 to 4.4 | 3.0 to 3.8 |
+
+| Shape | Pause, s: old | New | Target | Roofline | Restore, s: old | New |
+|---|--:|--:|--:|--:|--:|--:|
+| Plain | 0.30 to 0.84 | 0.20 to **0.33** | 0.25 | 0.06 to 0.07 | 3.4 to 7.1 | 1.05 to 1.12 |
+| Scattered | 7.0 to 13.1 | 0.37 to **0.53** | 0.5 | 0.06 to 0.07 | 7.0 to 17.0 | 1.26 to 1.46 |
+| 64 forked workers | 20.4 to 27.6 | 1.3 to **2.3** | 1.5 | 0.05 to 0.07 | 6.3 to 7.1 | 3.6 to 4.4 |
+| 400 processes | 3.6 to 11.4 | **2.5 to 3.1** | 1 | 0.02 | 5.0 to 9.2 | 3.9 to 6.4 |
+| With 6 GB of cold files | 1.85 to 2.4 | 0.28 to **1.22** | 0.5 | 0.07 to 0.09 | 6.6 to 8.3 | 3.5 to 4.3 |
+
+| Shape | CPU s of a save: old | New | Agent's peak: old | New |
+|---|--:|--:|--:|--:|
+| Plain | 1.7 to 7.8 | 1.2 to 1.7 | 2.1 | 1.11 |
+| Scattered | 10.2 to 14.3 | 2.4 to 3.0 | 2.2 | 1.16 |
+| 64 forked workers | 58 to 63 | 9.9 to 14.5 | 0.5 | 0.27 to 0.28 |
+| 400 processes | 12.4 to 23.2 | 7.1 to 10.3 | 0.81 to 0.83 | 0.86 to 0.87 |
+| With 6 GB of cold files | 5.7 to 7.9 | 5.0 to 10.3 | 7.1 | 7.1 |
+
+| Slowdown, %: each run's median of seven pairs | Before a restore: old | New | After: old | New | Target |
+|---|--:|--:|--:|--:|--:|
+| Calling `stat` | -7 to 11 | **3.1 to 6.1** | -1 to 13 | **6 to 13** | 3 |
+| Starting brief programs | 11 to 13 | **15 to 19** | 78 to 97 | **76 to 83** | 10 |
+
+- **Every restore with a figure was checked, and was right.**
+- **PyTorch's case ran out of time in all three old runs and in the first new one,** after its saves and before its restore had been checked. Where it stood was not recorded.
+  The check reruns the program outside when the kept output is too short, which could explain it, but a restore that hangs has not been ruled out. The other two new runs took 255 and 212 s.
+- **Brief programs lose far more here than the 24% in [the runs on busy cores](full-speed.md),** and hardly less than with 0.5.1. Here the job has its default priority and cores to spare. The cause was not traced.
+  Single pairs of `stat` ranged from -29 to 52%, so its rows cannot tell the versions apart.
+- **minimap2's save costs what it did,** and an agent still holds as much as its job where little changes.
+- Both versions read all 6 GB of cold files at each save, [the new one after the pause](pause-by-shape.md). The agent's peak is its resident memory, which counts the files that it maps.
+- The shape of 8 GB was not run. It was to start only with 45 GB of disk to spare.
+- The old version's scattered shape paused ten times as long as in the first table, which was of another commit and an earlier benchmark. We did not look into why.
