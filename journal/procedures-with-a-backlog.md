@@ -48,6 +48,8 @@ With that mended, `restore-0.3.0` passed. On 0e51fb23, with packs and trials, so
 
 | Run on 0e51fb23 | Result |
 |---|---|
-| `restore-0.4.0` | Failed: after its last kill, the pool took no job or saved none for 240 s. Not traced. |
-| `restore-0.5.0` | Failed: one job was still held for a host that might have a later save. Not traced. |
+| `restore-0.4.0` | Failed: after its last kill, the pool took no job or saved none for 240 s. |
+| `restore-0.5.0` | Failed: one job was still held for a host that might have a later save. |
 | `restore-f0639de`, `upgrade-0.3.0` | Stopped for lack of time |
+
+The held job's reason is the manual's: after a restore from an earlier release, an administrator must `release` it. The drill does that only after `broker recover`. In `restore-0.4.0` no earlier job started again, which would fit the same cause. Neither was run again.
