@@ -51,7 +51,7 @@ These are records of their time. [The manual](../README.md#the-manual) describes
 | Host | [host-agent](host-agent.md), [sandbox](sandbox.md), [outside-signals](outside-signals.md), [safe-hosts](safe-hosts.md), [unseen-checkpoints](unseen-checkpoints.md), [checkpoint-signal](checkpoint-signal.md), [seen-machine](seen-machine.md), [watching](watching.md), [idle-priority](idle-priority.md), [sandbox-start](sandbox-start.md), [passing-offers](passing-offers.md), [hidden-exits](hidden-exits.md), [all-processes-end](all-processes-end.md), [virtual-machines](virtual-machines.md) | Running a job |
 | | [owners](owners.md) | Lending only while idle, and owners' limits |
 | | [saving-at-a-reclaim](saving-at-a-reclaim.md) | Stopping a job for its owner, and saving it with what she leaves idle |
-| | [host-disk](host-disk.md), [staying-awake](staying-awake.md) | Disks that are full, XFS and btrfs; desktops that suspend |
+| | [host-disk](host-disk.md), [staying-awake](staying-awake.md), [waking](waking.md) | Disks that are full, XFS and btrfs; desktops that suspend |
 | | [damage-on-hosts](damage-on-hosts.md) | Checking whatever a host reads back from its own disk |
 | | [directories-in-memory](directories-in-memory.md), [interval](interval.md), [pacing](pacing.md) | Where a job's files live, and how often it is saved |
 | | [target-pool](target-pool.md), [memory-changes](memory-changes.md), [write-budget](write-budget.md), [full-pool](full-pool.md), [simulated-0.4.0](simulated-0.4.0.md) | Simulating hosts that lend every core, and how real programs change their memory |

@@ -102,7 +102,7 @@ class Host(ImitatedHost):
             self._later(random.random() * hosts.BUSY_BEAT_SECONDS, self._beat)
         elif isinstance(message, hosts.Welcome):
             self.welcomed(can_save=True)
-        elif not isinstance(message, hosts.Beat | hosts.TurnAway):
+        elif not isinstance(message, hosts.Beat | hosts.TurnAway | hosts.WakeHosts):
             self._shifted[message.job] = 0, 1.0
             self.obey(message)
 

@@ -35,6 +35,7 @@ from tidepool.model.host_messages import (
     Transfer,
     TransferFailed,
     Vitals,
+    WakeHosts,
 )
 from tidepool.model.ids import JobId
 
@@ -85,7 +86,7 @@ class Agent(Shell):
             self.process.spawn(self._stock, order)
         elif isinstance(order, Export):
             self._exports.obey(order)
-        elif not isinstance(order, ShareInputs | SetResultRate | AskTail | Inspect):
+        elif not isinstance(order, ShareInputs | SetResultRate | AskTail | Inspect | WakeHosts):
             self.tell(order)
         if isinstance(order, News) and not order.is_alone and (epoch := self.core.epoch_of(order.job)):
             for worker in self._workers_of(order.job):

@@ -8,12 +8,11 @@ from tidepool.broker.api.access import audited, revoke_token
 from tidepool.broker.backup.restore import _recovered
 from tidepool.broker.core import outbox
 from tidepool.broker.core.accounts import audit
-from tidepool.broker.core.accounts.tokens import hash_token, id_of
 from tidepool.broker.core.accounts.users import MAX_TOKENS_PER_USER
 from tidepool.broker.core.recovery.merging import merge
 from tidepool.broker.replication.lineage import give_way
 from tidepool.model import routes
-from tidepool.model.access import AuditQuery, NewUser
+from tidepool.model.access import AuditQuery, NewUser, hash_token, id_of
 from tidepool.model.errors import Code
 from tidepool.model.views import JoinGrant, Role, UserRequest
 

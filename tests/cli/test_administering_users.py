@@ -85,3 +85,15 @@ def test_a_list_that_is_refused_changes_nothing(run, tmp_path, row, words):
     assert words in run(*add, check=False).stderr
     assert [each.name for each in (tmp_path / "files").iterdir()] == ["carl.toml"]
     assert "refused" not in run("users").stdout
+
+
+def test_a_client_file_that_has_expired_is_replaced(run, tmp_path):
+    (tmp_path / "staff.csv").write_text("user\nbrief\n")
+    add = ("token", "users", "staff.csv", "--into", "files")
+    run(*add, "--expires", "1s")
+    while "expired" not in run("token", "list", "--user", "brief").stdout:
+        pass
+    assert "wrote 1 client file in files. 1 of those had expired." in run(*add).stdout
+    with Client(tmp_path / "files" / "brief.toml") as client:
+        assert client.me().name == "brief"
+    assert "wrote 0 client files" in run(*add).stdout

@@ -14,11 +14,12 @@ from tidepool.cli.nodes import campus_option, token_text
 from tidepool.cli.options import Parsed, connect, json_option
 from tidepool.cli.text import note, print_json, table, utc
 from tidepool.cli.users import user_settings
+from tidepool.client.config import ClientConfig
 from tidepool.client.user_list import read_users
 from tidepool.durable import make_directory, write_file
-from tidepool.model.access import TokenView
+from tidepool.model.access import TokenView, hash_token, id_of
 from tidepool.model.errors import Code, TidepoolError
-from tidepool.model.ids import TOKEN_ID_CHARACTERS
+from tidepool.model.ids import TOKEN_ID_CHARACTERS, TokenId
 from tidepool.model.limits import MAX_SECONDS, user_name
 from tidepool.model.units import counted, parse_duration
 from tidepool.model.views import JoinGrant, Role
@@ -62,6 +63,8 @@ def token_user(name: str, expires: float | None, **settings: Any) -> None:
 def token_users(file: Path, into: Path, expires: float | None) -> None:
     """Add or change the users in FILE, and write a client file for each who has none in that folder.
 
+    A client file that has expired is replaced.
+
     FILE has a name or a mail address on each line. Or it is a spreadsheet, saved as CSV, with a column
     called user or email, and perhaps group, shares and quota.
     """
@@ -71,6 +74,9 @@ def token_users(file: Path, into: Path, expires: float | None) -> None:
     admin = connect().admin
     known = {each.name: each for each in admin.users()}
     served = {each.name for each in users if each.name in known and (into / f"{each.name}.toml").exists()}
+    expired = {each.id for each in admin.tokens() if each.state == "expired"}
+    renewed = {name for name in served if expired and _token_in(into / f"{name}.toml") in expired}
+    served -= renewed
     for name in sorted(known.keys() & {each.name for each in users} - served):
         if known[name].admin:
             raise TidepoolError(
@@ -88,7 +94,12 @@ def token_users(file: Path, into: Path, expires: float | None) -> None:
     admin.set_users([each for each in users if each.name in served])
     added = counted(sum(each.name not in known for each in users), "user")
     kept = f" {len(served):,} already had one there." if served else ""
+    kept = f" {len(renewed):,} of those had expired.{kept}" if renewed else kept
     click.echo(f"Added {added}, and wrote {counted(len(configs), 'client file')} in {into}.{kept}")
+
+
+def _token_in(file: Path) -> TokenId:
+    return id_of(hash_token(ClientConfig.load(file).token))
 
 
 @token.command("host")

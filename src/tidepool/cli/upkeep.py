@@ -1,9 +1,11 @@
 """The commands that look after a running pool. docs/administering.md says when to use each."""
 
 import math
+import re
 import time
 from collections.abc import Callable, Iterable
 from functools import partial
+from itertools import product
 from pathlib import Path
 
 import click
@@ -33,8 +35,21 @@ def fleet() -> None:
 def fleet_apply(file: Path) -> None:
     """Give the pool the links and closing times in FILE."""
     plans = read_fleet(file).plans
-    connect().admin.apply_fleet(plans)
+    admin = connect().admin
+    known = {name for each in admin.members() if not each.revoked for name in (each.campus, each.lab) if name}
+    listed = [name for plan in plans for name in (plan.name, *(lab.name for lab in plan.labs))]
+    unknown, unlisted = [name for name in listed if name not in known], known.difference(listed)
+    for name, other in product(unknown, sorted(unlisted)):
+        if _letters(name) == _letters(other):
+            raise TidepoolError(Code.INVALID, f"{file} has {name}, but the pool's machines call it {other}.")
+    admin.apply_fleet(plans)
     click.echo(f"Applied the plans of {', '.join(plan.name for plan in plans)}.")
+    if unknown:
+        note(f"No machine has joined these yet, so check their spelling: {', '.join(unknown)}.")
+
+
+def _letters(name: str) -> str:
+    return re.sub("[-_.]", "", name).lower()
 
 
 @click.command()

@@ -17,8 +17,8 @@ NO_GROUP = "(no group)"
 
 class _Sheet(NamedTuple):
     headings: tuple[str, ...]
-    rows: Iterable[tuple[str | float, ...]]  # names, and then seconds
-    is_of_lending: bool = False  # its last two columns are what was lent and what was used
+    rows: Iterable[tuple[str | float, ...]]  # names, then seconds, and last kWh
+    is_of_lending: bool = False  # its last seconds are what was lent and what was used
 
 
 def _month(text: str) -> str:
@@ -43,28 +43,33 @@ def usage(first: str | None, last: str | None, by: str | None, as_csv: bool, as_
     if as_csv and as_json:
         raise click.UsageError("Give --csv or --json, and not both.")
     found = connect().admin.usage(first, last)
-    sheets = _sheets(found)
+    sheets, has_energy = _sheets(found), any(each.kwh for each in found.labs)
     if as_json:
         parts = {"user": found.users, "group": found.groups, "campus": found.campuses, "lab": found.labs}
         print_json(parts[by] if by else found)
     elif as_csv:
         headings, rows, _ = sheets[by or "user"]
-        hours = ([each if isinstance(each, str) else round(each / 3600, 4) for each in row] for row in rows)
+        hours = (
+            [each if isinstance(each, str) else round(each, 4) for each in _in_hours(row, has_energy)]
+            for row in rows
+        )
+        headings += ("KWH",) * has_energy
         names = (each.replace("USED", "SLOT-HOURS USED").lower() for each in headings)
         print_csv([re.sub("[ -]", "_", each) for each in names], hours)
     else:
         has_groups = any(each.group for each in found.groups)
         shown = [by] if by else [name for name in sheets if name != "group" or has_groups]
-        click.echo("\n\n".join(_table(sheets[name]) for name in shown))
+        click.echo("\n\n".join(_table(sheets[name], has_energy) for name in shown))
 
 
 def _sheets(found: Usage) -> dict[str, _Sheet]:
     ran, lent = ("CAMPUS", "SLOT-HOURS", "CORE-HOURS"), ("SLOT-HOURS LENT", "USED")
-    users = ((u.user, u.campus, u.slot_seconds, u.core_seconds) for u in found.users)
-    groups = ((g.group or NO_GROUP, g.campus, g.slot_seconds, g.core_seconds) for g in found.groups)
-    campuses = ((c.campus, c.lent_slot_seconds, c.used_slot_seconds) for c in found.campuses)
+    users = ((u.user, u.campus, u.slot_seconds, u.core_seconds, u.kwh) for u in found.users)
+    groups = ((g.group or NO_GROUP, g.campus, g.slot_seconds, g.core_seconds, g.kwh) for g in found.groups)
+    campuses = ((c.campus, c.lent_slot_seconds, c.used_slot_seconds, c.kwh) for c in found.campuses)
     labs = (
-        (x.lab, x.campus, x.lent_host_seconds, x.lent_slot_seconds, x.used_slot_seconds) for x in found.labs
+        (x.lab, x.campus, x.lent_host_seconds, x.lent_slot_seconds, x.used_slot_seconds, x.kwh)
+        for x in found.labs
     )
     return {
         "user": _Sheet(("USER", *ran), users),
@@ -74,12 +79,20 @@ def _sheets(found: Usage) -> dict[str, _Sheet]:
     }
 
 
-def _table(sheet: _Sheet) -> str:
+def _in_hours(row: tuple[str | float, ...], has_energy: bool) -> list[str | float]:
+    *rest, kwh = row
+    return [each if isinstance(each, str) else each / 3600 for each in rest] + [kwh] * has_energy
+
+
+def _table(sheet: _Sheet, has_energy: bool) -> str:
     def cells(row: tuple[str | float, ...]) -> list[str | None]:
-        shown: list[str | None] = [each if isinstance(each, str) else f"{each / 3600:,.2f}" for each in row]
+        shown: list[str | None] = [
+            each if isinstance(each, str) else f"{each:,.2f}" for each in _in_hours(row, has_energy)
+        ]
         if sheet.is_of_lending:
-            lent, used = map(float, row[-2:])
-            shown.append(f"{used / lent:.0%}" if lent else None)
+            lent, used = map(float, row[-3:-1])
+            shown.insert(len(sheet.headings), f"{used / lent:.0%}" if lent else None)
         return shown
 
-    return table((*sheet.headings, *["SHARE"] * sheet.is_of_lending), map(cells, sheet.rows))
+    headings = (*sheet.headings, *["SHARE"] * sheet.is_of_lending, *["KWH"] * has_energy)
+    return table(headings, map(cells, sheet.rows))

@@ -10,8 +10,8 @@ from tidepool.config.fields import Count, Name, Rate, Size, parsed_by
 from tidepool.config.reader import BadValue, Place, read_toml
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.flavours import Vms
-from tidepool.model.fleet import CampusPlan, LabPlan
-from tidepool.model.limits import checked_timezone
+from tidepool.model.fleet import MAX_WAKE_COMMAND, MAX_WATTS, CampusPlan, LabPlan
+from tidepool.model.limits import MAX_NAME_CHARACTERS, checked_timezone
 
 _CAMPUS = CampusPlan("")
 _LAB = LabPlan("")
@@ -32,9 +32,11 @@ class LabEntry(Struct, frozen=True):
     name: Name
     link: Rate = _LAB.link
     closes: TimeOfDay | None = None
-    power: Name | None = None
+    power: Annotated[str, Meta(min_length=1, max_length=MAX_NAME_CHARACTERS)] | None = None
     unsafe_hosts: bool = False
     erased: bool = False
+    wake_command: Annotated[str, Meta(max_length=MAX_WAKE_COMMAND)] = ""
+    watts: Annotated[float, Meta(ge=0, le=MAX_WATTS)] = 0.0
     # The rest describe the hosts of a local pool. Real hosts say these things for themselves.
     hosts: Annotated[int, Meta(ge=0, le=10_000)] = 2
     labels: tuple[Name, ...] = ()
@@ -44,6 +46,18 @@ class LabEntry(Struct, frozen=True):
     memory: Size | None = None
     disk: Size | None = None
     vms: Vms = Vms.EMULATED
+
+    @property
+    def plan(self) -> LabPlan:
+        habits = (
+            self.closes,
+            self.power,
+            self.unsafe_hosts,
+            self.erased,
+            self.wake_command.strip(),
+            self.watts,
+        )
+        return LabPlan(self.name, self.link, *habits)
 
 
 class CampusEntry(Struct, frozen=True):
@@ -60,17 +74,13 @@ class CampusEntry(Struct, frozen=True):
 
     @property
     def plan(self) -> CampusPlan:
-        labs = tuple(
-            LabPlan(lab.name, lab.link, lab.closes, lab.power, lab.unsafe_hosts, lab.erased)
-            for lab in self.labs
-        )
         return CampusPlan(
             self.name,
             self.uplink,
             self.host_link,
             self.share,
             self.timezone,
-            labs,
+            tuple(lab.plan for lab in self.labs),
             unsafe_hosts=self.unsafe_hosts,
             relay_link=self.relay_link,
             daily_writes=self.daily_writes,

@@ -43,7 +43,8 @@ class HostSettings(Struct, frozen=True):
     idle_command: str | None = None  # for the shell; the machine is idle only while it exits with 0
     on_reclaim: OnReclaim = "save"  # whether its jobs are saved once they have been stopped
     serve_in_use: bool = True
-    stay_awake: bool = True  # while it is lent and has jobs or copies
+    stay_awake: bool = True  # while it is lent and has work
+    run_wake_command: bool | None = None  # by default, unless the agent runs as a person
     network_rate: Rate | None = None  # each way
     daily_writes: Size | None = None
     # Offers each slot at the default size even if that is not free. Off, as a job that then outgrows the disk

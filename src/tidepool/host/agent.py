@@ -26,6 +26,7 @@ from tidepool.host.instance.workplace import Services, Workplace
 from tidepool.host.lending.status import Status
 from tidepool.host.lending.throttle import Throttle
 from tidepool.host.lending.vacating import put_owner_first
+from tidepool.host.lending.waking import Caller, own_cards
 from tidepool.host.mishaps import CoreFailed, Mishaps
 from tidepool.host.parking import Note, Parking
 from tidepool.host.peers.copies import HostPeers
@@ -55,6 +56,7 @@ from tidepool.model.host_messages import (
     Tail,
     TransferFailed,
     Vitals,
+    WakeHosts,
 )
 from tidepool.model.ids import Address, JobId, Ticket
 from tidepool.model.job import FINAL_STATES
@@ -85,7 +87,9 @@ class Agent:
         group: asyncio.TaskGroup,
         on_damage: Callable[[str], None],
         mishaps: Mishaps,
+        caller: Caller,
     ) -> None:
+        self._caller = caller
         self.port = 0
         self.meetings = meetings
         self.advertise: Address | None = None
@@ -144,6 +148,10 @@ class Agent:
         return self._core.is_busy
 
     @property
+    def must_stay_awake(self) -> bool:
+        return self._core.is_working or self._caller.is_on_watch
+
+    @property
     def has_jobs(self) -> bool:
         return self._core.instances > 0
 
@@ -167,9 +175,11 @@ class Agent:
             offer=replace(
                 hello.offer,
                 can_inspect=True,
+                can_wake=True,
                 features=(*offered_features(), TRIALS, OVERLAPS, *hello.offer.features),
             ),
             advertise=self.advertise,
+            cards=own_cards(),
         )
 
     def obey(self, order: JobOrder) -> None:
@@ -202,6 +212,8 @@ class Agent:
             self.spawn(self._send_tail(order))
         elif isinstance(order, Inspect):
             self._inspector.obey(order)
+        elif isinstance(order, WakeHosts):
+            self.spawn(self._caller.obey(order))
         else:
             self.tell(order)
 

@@ -3,9 +3,10 @@
 from enum import StrEnum
 from typing import Annotated, TypeAlias
 
+from blake3 import blake3
 from msgspec import Meta, Struct
 
-from tidepool.model.ids import CampusName, GroupName, LabName, TokenId, UserName
+from tidepool.model.ids import TOKEN_ID_CHARACTERS, CampusName, GroupName, LabName, TokenId, UserName
 from tidepool.model.limits import MAX_PAGE, MAX_SECONDS
 from tidepool.model.views import Request, UserView
 
@@ -14,6 +15,14 @@ MAX_NEW_USERS = 1_000  # in one request
 
 Secret: TypeAlias = Annotated[str, Meta(min_length=22, max_length=200)]
 Lifetime: TypeAlias = Annotated[float, Meta(gt=0, le=MAX_SECONDS)]
+
+
+def hash_token(token: str) -> str:
+    return blake3(token.encode(errors="backslashreplace")).hexdigest()
+
+
+def id_of(digest: str) -> TokenId:
+    return digest[:TOKEN_ID_CHARACTERS]
 
 
 class TokenView(Struct, frozen=True):

@@ -6,6 +6,7 @@ from typing import Protocol
 from msgspec import Struct
 
 from tidepool.model.flavours import Flavour
+from tidepool.model.hardware import Cards
 from tidepool.model.ids import Address, CampusName, HostName, JobId, LabName, RunId
 from tidepool.model.job import JobRecord
 from tidepool.model.platforms import Platform
@@ -13,6 +14,9 @@ from tidepool.model.process_limits import ProcessLimits
 from tidepool.model.spec import SNAPSHOTS, JobSpec, Resources
 
 GBIT = 125_000_000
+WAKE_ON_LAN = "wake-on-lan"  # the `wake_command` that agents have built in
+MAX_WAKE_COMMAND = 500
+MAX_WATTS = 10_000
 ALLOW_UNSAFE = "It takes no jobs unless the fleet file has unsafe_hosts = true for its lab or campus."
 
 
@@ -23,6 +27,8 @@ class LabPlan(Struct, frozen=True):
     power: str | None = None  # a campus's labs with the same name here lose power together
     unsafe_hosts: bool = False  # they take jobs in spite of `Offer.unsafe`
     erased: bool = False  # its hosts' disks are empty after each boot
+    wake_command: str = ""  # which a host runs for each sleeping one that jobs need
+    watts: float = 0.0  # that a host draws while it has a job
 
 
 class CampusPlan(Struct, frozen=True):
@@ -132,6 +138,7 @@ class Offer(Struct, frozen=True):
     unsafe: str = ""  # why harm to a job could go unseen there, and the remedy
     version: str = ""  # of its agent; empty in a row that 0.4.0 stored
     can_inspect: bool = False  # it and its controller both know `Inspect`
+    can_wake: bool = False  # likewise `WakeHosts`
     is_diskless: bool = False  # its folder is in memory, so its copies never count as saved
     # For displaced jobs: see sharing.py. With 1 they share only memory, and with 0 nothing.
     jobs_a_core: int = 0
@@ -224,6 +231,7 @@ class HostInfo(Struct, frozen=True):
     reason_code: str = ""  # see `HostReason`
     back_in: float = 0.0  # as in `Vitals`, if it will come back with its disk
     core_share: float = 1.0  # see `Vitals`
+    cards: Cards = ()
 
 
 class Peer(Struct, frozen=True):

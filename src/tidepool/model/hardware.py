@@ -1,11 +1,13 @@
 """What stays the same when a machine is imaged afresh, and differs between machines with one image."""
 
-from typing import Annotated
+from typing import Annotated, TypeAlias
 
 from msgspec import Meta, Struct
 
 MAX_CARDS = 8
 _Digest = Annotated[str, Meta(max_length=32)]
+_Address = Annotated[str, Meta(pattern="^[0-9a-f]{2}(:[0-9a-f]{2}){5}$")]
+Cards: TypeAlias = Annotated[tuple[_Address, ...], Meta(max_length=MAX_CARDS)]  # for Wake-on-LAN
 
 
 class Hardware(Struct, frozen=True):

@@ -9,7 +9,8 @@ from typing import Annotated, TypeAlias
 from msgspec import Meta, Struct, field, msgpack
 
 from tidepool.model.fleet import Offer, Peer, Room
-from tidepool.model.ids import Address, Digest, HostName, JobId, RunId, Ticket
+from tidepool.model.hardware import Cards
+from tidepool.model.ids import Address, Digest, HostName, JobId, LabName, RunId, Ticket
 from tidepool.model.job import (
     Checkpoint,
     CommittedSave,
@@ -27,6 +28,7 @@ BUSY_BEAT_SECONDS = 1.0  # for a host with an instance or a copy
 IDLE_BEAT_SECONDS = 4.0
 SILENCE_SECONDS = 2.0  # how late a beat, or the answer to one, may be
 DEPUTY_SPREAD_SECONDS = 60.0  # over which the hosts of a campus connect to its deputy, at most
+WATCH_SECONDS = 90.0  # for which `WakeHosts` keeps its receiver awake
 HANDSHAKES_A_SECOND = 50  # take about a tenth of a controller's core
 
 
@@ -166,6 +168,7 @@ class Hello(Message, frozen=True):
     own_address: Address | None = None  # on its side of any NAT
     ends: dict[JobId, int] = {}  # the epochs in which it has lately seen saved jobs end
     versions: dict[JobId, int] = {}  # of the records of the jobs that it only holds, which need no repeating
+    cards: Cards = ()
 
 
 class Beat(Message, frozen=True, omit_defaults=True):
@@ -420,6 +423,19 @@ class Inspected(Message, frozen=True):
     answer: bytes  # a packed `live.Answer`, which controllers need not read
 
 
+class Sleeper(Struct, frozen=True):
+    name: HostName
+    cards: Cards
+
+
+class WakeHosts(Message, frozen=True):
+    """From the broker alone. Run the command for each of those, if any, and stay awake to do so again."""
+
+    lab: LabName
+    command: str
+    hosts: tuple[Sleeper, ...]
+
+
 JobReport: TypeAlias = Holding | TransferFailed | Tail | Inspected | ExportEnded
 JobOrder: TypeAlias = (
     News
@@ -436,6 +452,7 @@ JobOrder: TypeAlias = (
     | AskTail
     | Inspect
     | Export
+    | WakeHosts
 )
 FromHost: TypeAlias = Hello | Beat | Vitals | Stocked | JobReport
 ToHost: TypeAlias = Welcome | Summons | TurnAway | Beat | JobOrder

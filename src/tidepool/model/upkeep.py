@@ -56,6 +56,7 @@ class UserUsage(Struct, frozen=True):
     campus: CampusName
     slot_seconds: float = 0.0
     core_seconds: float = 0.0
+    kwh: float = 0.0
 
 
 class GroupUsage(Struct, frozen=True):
@@ -65,6 +66,7 @@ class GroupUsage(Struct, frozen=True):
     campus: CampusName
     slot_seconds: float = 0.0
     core_seconds: float = 0.0
+    kwh: float = 0.0
 
 
 class LabUsage(Struct, frozen=True):
@@ -75,6 +77,7 @@ class LabUsage(Struct, frozen=True):
     lent_host_seconds: float = 0.0
     lent_slot_seconds: float = 0.0
     used_slot_seconds: float = 0.0
+    kwh: float = 0.0  # its `watts`, for each host while that has a job
 
 
 class CampusUsage(Struct, frozen=True):
@@ -83,6 +86,7 @@ class CampusUsage(Struct, frozen=True):
     campus: CampusName
     lent_slot_seconds: float
     used_slot_seconds: float
+    kwh: float = 0.0
 
 
 class Usage(Struct, frozen=True):

@@ -40,6 +40,13 @@ def is_packaged() -> bool:
     return Path(sys.prefix) == PACKAGE
 
 
+def is_set_up_by_root() -> bool:
+    """Unlike a node that someone runs under their own account."""
+    with suppress(KeyError):
+        return os.geteuid() == 0 or os.geteuid() == pwd.getpwnam(USER).pw_uid
+    return False
+
+
 def unit_text(role: Role) -> str:
     return _text_of(unit_name(role))
 

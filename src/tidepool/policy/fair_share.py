@@ -77,6 +77,9 @@ class FairQueue(Generic[Kind]):
     def users_waiting(self) -> int:
         return len(self._lines)
 
+    def lines(self) -> Iterator[tuple[UserName, Kind, Collection[int]]]:
+        return ((user, kind, line.places) for user, own in self._lines.items() for kind, line in own.items())
+
     def kinds(self, user: UserName) -> Collection[Kind]:
         return self._lines.get(user, {})
 

@@ -8,6 +8,7 @@ from math import inf
 from msgspec.structs import replace
 
 from tidepool.model.fleet import HostInfo, HostState, Offer, Peer, Room
+from tidepool.model.hardware import Cards
 from tidepool.model.host_messages import Abort, Holding
 from tidepool.model.ids import Address, CampusName, HostName, JobId, LabName
 from tidepool.model.job import Checkpoint
@@ -106,6 +107,7 @@ class Host:
         self.enrolment = 0  # see `Member`
         self.address: Address | None = None
         self.own_address: Address | None = None
+        self.cards: Cards = ()
         self.offer: Offer | None = None
         self.wear: Link | None = None  # its owner's limit on writes, which stretches intervals as a link does
         self.disk = Link(name, 0.0)  # likewise, the pool's own budget for writes. Pacing sets it.
@@ -233,6 +235,7 @@ class Host:
             reason_code=self.reason_code,
             back_in=self.back_in,
             core_share=self.core_share,
+            cards=self.cards,
         )
 
     def has_copy(self, job: JobId, checkpoint: Checkpoint | None) -> bool:

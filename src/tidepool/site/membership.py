@@ -64,7 +64,7 @@ class Membership:
         host.run, host.dead = hello.run, False
         state.fleet.take_offer(host, hello.offer)
         host.address = None if host in self._undialable else address
-        host.own_address = hello.own_address
+        host.own_address, host.cards = hello.own_address, hello.cards
         self._vitals[host] = hello.vitals
         self.heard_again(host)
 

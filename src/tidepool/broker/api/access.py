@@ -7,9 +7,8 @@ from typing import Any, TypeVar
 from msgspec.structs import asdict, replace
 
 from tidepool.broker.core import BrokerCore
-from tidepool.broker.core.accounts.tokens import hash_token, id_of
 from tidepool.model import routes
-from tidepool.model.access import Act, Me, NewUsersRequest, Tokens, TokenView
+from tidepool.model.access import Act, Me, NewUsersRequest, Tokens, TokenView, hash_token, id_of
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import TokenId, UserName
 from tidepool.model.routes import BatchAnswer, Nothing, Route, TokenRequest

@@ -1,8 +1,7 @@
 """What each change is about. Changes that share no subject may be carried out in either order."""
 
-from tidepool.broker.core.accounts.tokens import hash_token, id_of
 from tidepool.broker.core.callers import WHOLE, Subject
-from tidepool.model.access import NewUsersRequest
+from tidepool.model.access import NewUsersRequest, hash_token, id_of
 from tidepool.model.ids import UserName
 from tidepool.model.routes import BatchRequest, JoinTokenRequest, TokenRequest
 from tidepool.model.views import Request, RerunRequest, SubmitRequest, UserRequest

@@ -31,6 +31,7 @@ from tidepool.broker.core.placement.dispatch import Dispatcher
 from tidepool.broker.core.placement.drains import Drainer
 from tidepool.broker.core.placement.survey import Surveyor
 from tidepool.broker.core.placement.uplinks import UplinkDivider
+from tidepool.broker.core.placement.waking import Waker
 from tidepool.broker.core.recovery.labels import Labels
 from tidepool.broker.core.recovery.lost_files import LostFiles
 from tidepool.broker.core.recovery.lost_saves import LostSaves
@@ -47,7 +48,7 @@ from tidepool.model.views import Role
 from tidepool.policy.fair_share import FairQueue
 
 _COMMITTING = "committing"
-_STILL_TABLES = frozenset({Table.INPUTS, Table.MEMBER, Table.OFFER})
+_STILL_TABLES = frozenset({Table.INPUTS, Table.MEMBER, Table.OFFER, Table.CARDS})
 _JOBS_TABLES = frozenset({Table.SUBMISSION, Table.JOB, Table.HISTORY, Table.VOLUME})
 
 
@@ -166,7 +167,8 @@ class BrokerCore:
         self.replacements = Replacements(outbox, members, directory, assignments, clock)
         self.drainer = Drainer(members, directory, jobs, dispatcher)
         self.uplinks = UplinkDivider(members, assignments, dispatcher, clock)
-        self.meter = Meter(ledger, outbox, accounts, jobs, directory, clock)
+        self._waker = Waker(outbox, members, directory, jobs, queue, clock)
+        self.meter = Meter(ledger, outbox, accounts, members, jobs, directory, clock)
         self.file_is_unused: Callable[[str, int], bool] = lambda name, sequence: False  # the shell knows
         self.is_resting: Callable[[str], bool] = lambda chore: False  # likewise
         self.chore = _COMMITTING  # to blame for an error of `tick` or `drain`
@@ -237,6 +239,7 @@ class BrokerCore:
             self._do("judging the ledger", self.trust.tick)
             self._do("assigning campuses", self._assignments.review)
             self._do("reviewing the queue", self._dispatcher.tick)
+            self._do("waking hosts", self._waker.tick)
             self._do("expiring uploads", self.storage.expire_pins)
             self._do("ageing lost jobs", self.storage.count_lost_hours)
             self._do("expiring checkpoints", self.exports.expire)

@@ -56,6 +56,7 @@ class Table(StrEnum):
     MEMBER = "member"  # member: Member
     BARRED = "barred"  # a name that was revoked while a recovered ledger had no record of it: True
     OFFER = "offer"  # host: Offer
+    CARDS = "cards"  # host: Cards
     PLAN = "plan"  # campus: CampusPlan
     DRAIN = "drain"  # lab or host: its campus
     USAGE = "usage"  # month/KIND/NAME/campus: the seconds of a UserUsage, a GroupUsage or a LabUsage

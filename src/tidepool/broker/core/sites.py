@@ -19,7 +19,17 @@ from tidepool.broker.core.settings import Clock
 from tidepool.model import site_messages
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.fleet import HostInfo
-from tidepool.model.host_messages import AskTail, Holding, Inspect, Inspected, News, Prepare, Tail, Transfer
+from tidepool.model.host_messages import (
+    AskTail,
+    Holding,
+    Inspect,
+    Inspected,
+    News,
+    Prepare,
+    Tail,
+    Transfer,
+    WakeHosts,
+)
 from tidepool.model.ids import CampusName, HostName, JobId, UserName
 from tidepool.model.job import JobRecord, Stamp, Stream
 from tidepool.model.site_messages import (
@@ -245,7 +255,7 @@ class Sites:
 
     def _pass_order(self, campus: CampusName, tell: Tell) -> None:
         host, order = self._directory.usable(tell.host), tell.order
-        if host is None:
+        if host is None or isinstance(order, WakeHosts):  # a controller runs no command on another campus
             return
         if not isinstance(order, Prepare | Transfer) or self._may_give(campus, order.job, host.name):
             self._outbox.send(host.campus, tell)

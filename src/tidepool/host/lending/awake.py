@@ -1,4 +1,4 @@
-"""Keeps a lent desktop from suspending while it has jobs or copies. It never blocks a shutdown."""
+"""Keeps a lent desktop from suspending while it has work. It never blocks a shutdown."""
 
 import asyncio
 import logging
@@ -18,7 +18,7 @@ LOOK_SECONDS = 1.0
 LINGER_SECONDS = 10.0  # over the gap between one job and the next
 RETRY_SECONDS = 60.0
 SYSTEMD = Path("/run/systemd/system")
-WHY = "It runs jobs or keeps their checkpoints for the pool"
+WHY = "It is working for the pool"
 POLKIT_FIX = "Run `tidepool host join` again with --service, or add the polkit rule of docs/owners.md."
 
 

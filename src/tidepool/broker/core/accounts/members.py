@@ -5,13 +5,13 @@ from collections.abc import Callable, Iterable
 from msgspec.structs import replace
 
 from tidepool.broker.core.accounts.audit import Audit
-from tidepool.broker.core.accounts.tokens import Tokens, hash_token, id_of
+from tidepool.broker.core.accounts.tokens import Tokens
 from tidepool.broker.core.outbox import Outbox
 from tidepool.broker.core.schema import LedgerRows, Table
 from tidepool.model import limits
-from tidepool.model.access import Act, TokenView
+from tidepool.model.access import Act, TokenView, hash_token, id_of
 from tidepool.model.errors import Code, Subcode, TidepoolError
-from tidepool.model.fleet import CampusPlan
+from tidepool.model.fleet import MAX_WAKE_COMMAND, MAX_WATTS, CampusPlan
 from tidepool.model.hardware import Hardware
 from tidepool.model.ids import Address, CampusName, LabName, TokenId
 from tidepool.model.revocations import Revoked
@@ -389,3 +389,5 @@ def _check_plan(plan: CampusPlan) -> None:
         limits.check_range("a link's rate, in bytes a second,", rate, 1, limits.MAX_SIZE_BYTES)
     for lab in plan.labs:
         limits.check_range("a closing time, in seconds after midnight,", lab.closes_at or 0, 0, 86_400)
+        limits.check_range("the length of a wake_command", len(lab.wake_command), 0, MAX_WAKE_COMMAND)
+        limits.check_range("watts", lab.watts, 0, MAX_WATTS)

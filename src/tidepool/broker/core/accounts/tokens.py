@@ -5,24 +5,15 @@ The ledger holds only a token's hash. One from 0.4.0 has no row here, and never 
 
 from datetime import UTC, datetime
 
-from blake3 import blake3
 from msgspec.structs import replace
 
 from tidepool.broker.core.accounts.audit import Audit
 from tidepool.broker.core.outbox import Outbox
 from tidepool.broker.core.schema import Issued, LedgerRows, Table
 from tidepool.broker.core.settings import Clock
-from tidepool.model.access import Act, TokenView
+from tidepool.model.access import Act, TokenView, id_of
 from tidepool.model.errors import Code, TidepoolError
-from tidepool.model.ids import TOKEN_ID_CHARACTERS, TokenId, UserName
-
-
-def hash_token(token: str) -> str:
-    return blake3(token.encode(errors="backslashreplace")).hexdigest()
-
-
-def id_of(digest: str) -> TokenId:
-    return digest[:TOKEN_ID_CHARACTERS]
+from tidepool.model.ids import UserName
 
 
 class Tokens:

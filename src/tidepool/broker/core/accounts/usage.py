@@ -12,6 +12,7 @@ from datetime import UTC, datetime
 from operator import add
 from typing import NamedTuple, TypeAlias
 
+from tidepool.broker.core.accounts.members import Members
 from tidepool.broker.core.accounts.users import Accounts
 from tidepool.broker.core.jobs.records import Jobs
 from tidepool.broker.core.outbox import Outbox
@@ -31,6 +32,8 @@ FRESH_SECONDS = 2.0  # of a report, so that watchers cannot cause more writes th
 
 SLASH = "\x1f"  # in a group's name, as a key's parts are joined by the real one
 USER, GROUP, LAB = "user", "group", "lab"
+KWH = "kwh-"  # before a kind. These rows stand apart, as a broker of 0.5.1 knows the others' length.
+JOULES_A_KWH = 3.6e6
 Totals: TypeAlias = dict[tuple[str, ...], list[float]]  # by month, kind, name and the campus
 
 
@@ -50,12 +53,14 @@ class Meter:
         ledger: LedgerRows,
         outbox: Outbox,
         accounts: Accounts,
+        members: Members,
         jobs: Jobs,
         directory: Directory,
         clock: Clock,
     ) -> None:
         self._outbox = outbox
         self._accounts = accounts
+        self._members = members
         self._jobs = jobs
         self._directory = directory
         self._clock = clock
@@ -69,6 +74,8 @@ class Meter:
         self._user_jobs: Counter[tuple[UserName, CampusName]] = Counter()
         self._user_cores: Counter[tuple[UserName, CampusName]] = Counter()
         self._lab_jobs: Counter[LabName] = Counter()
+        self._busy_hosts: Counter[LabName] = Counter()
+        self._loads: Counter[_Load] = Counter()
         self._corrections: defaultdict[_Load, float] = defaultdict(float)  # seconds, at the next charge
         for _, record in placed_jobs(jobs):
             self._follow(record.id, record)
@@ -95,10 +102,13 @@ class Meter:
             self._store()
         sums: Totals = {}
         for (month, kind, name, campus), seconds in self._stored.items():
+            if kind.startswith(KWH):
+                continue
+            energy = self._stored.get((month, KWH + kind, name, campus), [0.0])
             name = name.replace(SLASH, "/")
             is_shown = kind == LAB or asker.admin or name == (asker.group if kind == GROUP else asker.name)
             if is_shown and (first or month) <= month <= (last or month):
-                _add(sums, (kind, name, campus), seconds)
+                _add(sums, (kind, name, campus), seconds + energy)
         rows = sorted(sums.items())
         labs = tuple(
             LabUsage(name, campus, *seconds) for (kind, name, campus), seconds in rows if kind == LAB
@@ -118,7 +128,10 @@ class Meter:
             self._count(*self._running[job], +1)
 
     def _count(self, host: HostName, load: _Load, change: int) -> None:
+        was_busy = bool(self._on_host[host])
         tally(self._on_host[host], load, change)
+        tally(self._busy_hosts, load.lab, bool(self._on_host[host]) - was_busy)
+        tally(self._loads, load, change)
         tally(self._user_jobs, (load.user, load.campus), change)
         tally(self._user_cores, (load.user, load.campus), change * load.cores)
         tally(self._lab_jobs, load.lab, change)
@@ -150,11 +163,27 @@ class Meter:
                 self._charge_user(month, user, campus, [more, cores * more])
                 _add(self._unstored, (month, LAB, lab, campus), [0.0, 0.0, more])
         self._corrections.clear()
+        self._charge_energy(month, seconds)
 
-    def _charge_user(self, month: str, user: UserName, campus: CampusName, seconds: list[float]) -> None:
-        _add(self._unstored, (month, USER, user, campus), seconds)
+    def _charge_energy(self, month: str, seconds: float) -> None:
+        """What a lab's busy hosts draw is divided among its jobs by their cores."""
+        plans = (plan for plan in self._members.plans() if plan.name in self._outbox.routes)
+        watts = {lab.name: lab.watts for plan in plans for lab in plan.labs if lab.watts}
+        loads = [(load, load.cores * jobs) for load, jobs in self._loads.items() if load.lab in watts]
+        cores: Counter[LabName] = Counter()
+        for load, own in loads:
+            cores[load.lab] += own
+        for (user, campus, lab, _), own in loads:
+            energy = watts[lab] * self._busy_hosts[lab] * seconds / JOULES_A_KWH * own / cores[lab]
+            _add(self._unstored, (month, KWH + LAB, lab, campus), [energy])
+            self._charge_user(month, user, campus, [energy], KWH)
+
+    def _charge_user(
+        self, month: str, user: UserName, campus: CampusName, amounts: list[float], prefix: str = ""
+    ) -> None:
+        _add(self._unstored, (month, prefix + USER, user, campus), amounts)
         if group := self._accounts.get(user).group:
-            _add(self._unstored, (month, GROUP, group.replace("/", SLASH), campus), seconds)
+            _add(self._unstored, (month, prefix + GROUP, group.replace("/", SLASH), campus), amounts)
 
     def _store(self) -> None:
         """In one batch with the tab's removal, or a new leader would count something twice."""
@@ -181,7 +210,7 @@ def _in_no_group(users: list[UserUsage], groups: list[GroupUsage]) -> list[Group
     sums: Totals = {}
     for sign, rows in ((1, users), (-1, groups)):
         for row in rows:
-            _add(sums, (row.campus,), [sign * row.slot_seconds, sign * row.core_seconds])
+            _add(sums, (row.campus,), [sign * row.slot_seconds, sign * row.core_seconds, sign * row.kwh])
     return [
         GroupUsage("", campus, *seconds) for (campus,), seconds in sorted(sums.items()) if seconds[0] > 0.01
     ]
@@ -190,5 +219,5 @@ def _in_no_group(users: list[UserUsage], groups: list[GroupUsage]) -> list[Group
 def _by_campus(labs: Iterable[LabUsage]) -> tuple[CampusUsage, ...]:
     sums: Totals = {}
     for lab in labs:
-        _add(sums, (lab.campus,), [lab.lent_slot_seconds, lab.used_slot_seconds])
+        _add(sums, (lab.campus,), [lab.lent_slot_seconds, lab.used_slot_seconds, lab.kwh])
     return tuple(CampusUsage(campus, *seconds) for (campus,), seconds in sorted(sums.items()))

@@ -6,12 +6,12 @@ from msgspec.structs import replace
 
 from tidepool.broker.core.accounts.audit import Audit
 from tidepool.broker.core.accounts.groups import Groups
-from tidepool.broker.core.accounts.tokens import Tokens, hash_token, id_of
+from tidepool.broker.core.accounts.tokens import Tokens
 from tidepool.broker.core.outbox import Outbox
 from tidepool.broker.core.schema import Account, LedgerRows, Table
 from tidepool.broker.signer import Signer
 from tidepool.model import limits
-from tidepool.model.access import Act, NewUser, TokenView
+from tidepool.model.access import Act, NewUser, TokenView, hash_token, id_of
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import GroupName, JobId, TokenId, UserName
 from tidepool.model.notices import check_mail_address

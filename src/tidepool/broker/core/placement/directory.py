@@ -1,6 +1,6 @@
 """Every enrolled host as its controller last described it, indexed for "would this job fit there?".
 
-Only offers are durable, so that a job too large for the pool is refused even while the hosts are off.
+Only offers and cards are durable, so that hosts which are off can still be planned with, and woken.
 """
 
 from collections import Counter
@@ -16,6 +16,7 @@ from tidepool.broker.core.schema import LedgerRows, Submission, Table, is_oversi
 from tidepool.model.campuses import Campuses, allows
 from tidepool.model.flavours import Flavour
 from tidepool.model.fleet import HostInfo, HostState, Offer, Room
+from tidepool.model.hardware import Cards
 from tidepool.model.ids import CampusName, HostName, LabName
 from tidepool.model.spec import Resources
 from tidepool.model.views import Member
@@ -130,19 +131,24 @@ class Directory:
         self.core_shares: dict[HostName, float] = {}  # of the hosts whose jobs share cores
         self.reserved: dict[HostName, None] = {}  # see reservations.py
         offers = dict(ledger.rows(Table.OFFER, Offer))
+        cards = dict(ledger.rows(Table.CARDS, tuple[str, ...]))
         for host in hosts:
-            self.enrol(host, offers.get(host.name))
+            self.enrol(host, offers.get(host.name), cards.get(host.name, ()))
 
-    def enrol(self, host: Member, offer: Offer | None = None) -> HostInfo:
+    def enrol(self, host: Member, offer: Offer | None = None, cards: Cards = ()) -> HostInfo:
         """Takes in a new host, a replacement or a revocation."""
         line = self.lines.get(host.name)
         if line is None or host.revoked or line.enrolment != host.enrolment:
-            state, offer = (
-                HostState.REVOKED if host.revoked else HostState.AWAY,
-                line.offer if line else offer,
-            )
+            state = HostState.REVOKED if host.revoked else HostState.AWAY
+            offer, cards = (line.offer, line.cards) if line else (offer, cards)
             line = HostInfo(
-                host.name, host.campus, host.lab or "", state, offer=offer, enrolment=host.enrolment
+                host.name,
+                host.campus,
+                host.lab or "",
+                state,
+                offer=offer,
+                enrolment=host.enrolment,
+                cards=cards,
             )
         self.campuses.setdefault(line.campus, CampusHosts()).labs.add(line.lab)
         self._set(line)
@@ -161,6 +167,11 @@ class Directory:
                 return None
             self._outbox.boundary()
             self._outbox.put(Table.OFFER.key(line.name), line.offer)
+        if line.cards and line.cards != known.cards:
+            self._outbox.boundary()
+            self._outbox.put(Table.CARDS.key(line.name), line.cards)
+        elif known.cards and not line.cards:
+            line = replace(line, cards=known.cards)
         self._set(line)
         return line
 

@@ -18,7 +18,6 @@ from msgspec.structs import replace
 
 from tidepool.broker.core.accounts.members import Members
 from tidepool.broker.core.accounts.storage import SERIES_COUNTER, UPLOAD_COUNTER
-from tidepool.broker.core.accounts.tokens import hash_token
 from tidepool.broker.core.accounts.users import Accounts
 from tidepool.broker.core.jobs.control import Control
 from tidepool.broker.core.jobs.records import SUBMISSION_COUNTER
@@ -30,6 +29,7 @@ from tidepool.broker.core.recovery.witnesses import Witnesses
 from tidepool.broker.core.schema import LEAST_SKIP, ONLY, Doubt, Halt, LedgerRows, Review, Sweep, Table
 from tidepool.broker.core.settings import Clock
 from tidepool.broker.signer import Signer
+from tidepool.model.access import hash_token
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.fleet import HostInfo
 from tidepool.model.ids import CampusName, HostName

@@ -1,0 +1,110 @@
+"""Wakes other hosts when the pool asks, by Wake-on-LAN or by the lab's own command."""
+
+import asyncio
+import fcntl
+import logging
+import os
+import signal
+import socket
+import struct
+import subprocess
+import time
+from contextlib import suppress
+from math import inf
+from pathlib import Path
+
+from tidepool.model.fleet import WAKE_ON_LAN
+from tidepool.model.hardware import MAX_CARDS
+from tidepool.model.host_messages import WATCH_SECONDS, Sleeper, WakeHosts
+from tidepool.tasks import in_thread
+
+log = logging.getLogger(__name__)
+
+COMMAND_SECONDS = 30.0
+_SIOCGIFHWADDR = 0x8927
+_ETHERNET = 1
+_DISCARD_PORT = 9
+
+
+def own_cards() -> tuple[str, ...]:
+    """This machine's Ethernet addresses, those of real cards first."""
+    names = [name for _, name in socket.if_nameindex()]
+    found: dict[str, None] = {}
+    with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as asker:
+        for name in sorted(names, key=lambda name: not Path("/sys/class/net", name, "device").exists()):
+            with suppress(OSError):
+                answer = fcntl.ioctl(asker, _SIOCGIFHWADDR, struct.pack("40s", os.fsencode(name)))
+                kind, address = struct.unpack_from("16xH6s", answer)
+                if kind == _ETHERNET and any(address):
+                    found[address.hex(":")] = None
+    return tuple(found)[:MAX_CARDS]
+
+
+class Caller:
+    def __init__(self, source_ip: str | None, *, runs_commands: bool) -> None:
+        self._source_ip = source_ip
+        self._runs_commands = runs_commands
+        self._watches_until = -inf
+
+    @property
+    def is_on_watch(self) -> bool:
+        """It is to stay awake, so that someone can wake the others."""
+        return time.monotonic() < self._watches_until
+
+    async def obey(self, order: WakeHosts) -> None:
+        self._watches_until = time.monotonic() + WATCH_SECONDS
+        await asyncio.gather(*(self._wake(order, sleeper) for sleeper in order.hosts))
+
+    async def _wake(self, order: WakeHosts, sleeper: Sleeper) -> None:
+        log.info("Waking %s", sleeper.name)
+        try:
+            if order.command == WAKE_ON_LAN:
+                self._broadcast(sleeper)
+            elif self._runs_commands:
+                await _run(order, sleeper)
+            else:
+                raise ValueError("this host has `run_wake_command = false`")
+        except (OSError, ValueError) as error:
+            log.warning("Could not wake %s: %s", sleeper.name, error)
+
+    def _broadcast(self, sleeper: Sleeper) -> None:
+        if not sleeper.cards:
+            raise ValueError("it has not told the pool of an Ethernet card")
+        with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as sender:
+            sender.setsockopt(socket.SOL_SOCKET, socket.SO_BROADCAST, 1)
+            sender.bind((self._source_ip or "", 0))
+            for card in sleeper.cards:
+                packet = b"\xff" * 6 + bytes.fromhex(card.replace(":", "")) * 16
+                sender.sendto(packet, ("<broadcast>", _DISCARD_PORT))
+
+
+async def _run(order: WakeHosts, sleeper: Sleeper) -> None:
+    """The names go in variables, so that no shell reads them as code."""
+    variables = {
+        "TIDEPOOL_HOST": sleeper.name,
+        "TIDEPOOL_LAB": order.lab,
+        "TIDEPOOL_MAC": next(iter(sleeper.cards), ""),
+    }
+    null = subprocess.DEVNULL
+    process = subprocess.Popen(
+        order.command,
+        shell=True,
+        env=os.environ | variables,
+        stdin=null,
+        stdout=null,
+        stderr=null,
+        cwd="/",
+        process_group=0,
+    )
+    deadline = time.monotonic() + COMMAND_SECONDS
+    try:
+        while process.poll() is None and time.monotonic() < deadline:  # no thread, as saves need those
+            await asyncio.sleep(0.1)
+    finally:
+        if is_late := process.poll() is None:
+            os.killpg(process.pid, signal.SIGKILL)
+    if is_late:
+        await in_thread(process.wait)
+        raise ValueError(f"the wake_command did not end within {COMMAND_SECONDS:g} s")
+    if process.returncode:
+        raise ValueError(f"the wake_command exited with {process.returncode}")
