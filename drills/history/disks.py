@@ -10,6 +10,7 @@ import time
 from collections.abc import Iterator
 from contextlib import suppress
 from functools import lru_cache, partial
+from operator import mul
 from pathlib import Path
 from typing import Any
 
@@ -24,7 +25,12 @@ from drills.jobs.standard import HEAD_MARK, STATE
 
 PAGE = 4096
 _NAME, _ADDRESSES = struct.Struct("<32sH"), struct.Struct("<16Q")
-_PACK, _PLANES = struct.Struct("<32sIHH"), struct.Struct("<8H")
+_PACK, _PLANES = struct.Struct("<16sIHH"), struct.Struct("<8H")
+_KEY = blake3(b"tidepool pack digest").digest(4448)
+_WORDS = np.stack([np.frombuffer(_KEY, "<u4", 1024, 64 * turn) for turn in range(4)])
+_FOLDS = [
+    [int.from_bytes(_KEY[4288 + 80 * half + 16 * i :][:16], "little") for i in range(5)] for half in (0, 1)
+]
 
 
 class Damage(Exception):
@@ -112,7 +118,7 @@ def _pages_at(file: int, pack: int) -> memoryview:
     content = os.pread(file, length or PAGE, offset)
     if not length:
         return memoryview(content)
-    if len(content) < length or blake3(content[32:]).digest() != content[:32]:
+    if len(content) < length or _fingerprints(_fingerprints(content[16:])) != content[:16]:
         raise Damage(f"the pack at {offset} fails its hash")
     _, size, codec, count = _PACK.unpack_from(content)
     if count != pack % 128:
@@ -128,6 +134,18 @@ def _pages_at(file: int, pack: int) -> memoryview:
     if codec == 3:
         words = (words >> np.uint64(1) ^ -(words & np.uint64(1))).cumsum().cumsum()
     return memoryview(words.tobytes())
+
+
+def _fingerprints(content: bytes) -> bytes:
+    """Of each 4,096 bytes, with zeros after the last."""
+    keyed = (
+        np.frombuffer(bytes(PAGE) + content + bytes(-len(content) % PAGE), "<u4").reshape(-1, 1, 1024)
+        + _WORDS
+    )
+    sums = (keyed[..., ::2].astype("<u8") * keyed[..., 1::2]).sum(axis=2, dtype="<u8").tolist()
+    halves = [[sum(map(mul, fold, [*each, 1])) % 2**128 >> 64 for fold in _FOLDS] for each in sums]
+    prints = np.array(halves, "<u8")
+    return bytes(prints[1:] ^ prints[0])
 
 
 def _marked_heads(block: bytes) -> Iterator[bytes]:

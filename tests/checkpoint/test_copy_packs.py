@@ -74,7 +74,7 @@ def saves(runner, work, monkeypatch):
 @pytest.mark.parametrize("kind", KINDS)
 def test_each_kind_of_page_gets_the_codec_that_suits_it(kind):
     result = packed(octets := content(kind, MIB))
-    assert {struct.unpack_from("<36xH", each)[0] for each in result.each()} == {KINDS[kind][1]}
+    assert {struct.unpack_from("<20xH", each)[0] for each in result.each()} == {KINDS[kind][1]}
     assert len(result.content) < KINDS[kind][2] * MIB
     assert result.unpack().tobytes() == octets
 
@@ -147,7 +147,7 @@ def test_pages_that_find_no_memory_are_packed_before_they_go_to_the_disk(
             write_at(work / "state", page * PAGE, content("text", PAGE, rng.getrandbits(32)))
 
 
-@pytest.mark.parametrize("at", [32, 38, 200])
+@pytest.mark.parametrize("at", [16, 22, 200])
 def test_a_spilled_pack_that_the_disk_changes_is_never_sealed(runner, work, at):
     (work / "state").write_bytes(content("text", MIB))
     capture = (follower := tracker_of(runner, work)).capture(None, Limits(0))

@@ -1,4 +1,4 @@
-"""A *pack* is a run of up to 32 pages, compressed together, under the BLAKE3 digest of its own bytes.
+"""A *pack* is a run of up to 32 pages, compressed together, under a digest of its own bytes.
 
 Packs are what travels and what is kept. A page's *address* says where its pack lies, and where it is in that:
 
@@ -12,9 +12,8 @@ from __future__ import annotations
 
 import ctypes
 import errno
-import struct
 import threading
-from ctypes import c_size_t, c_void_p
+from ctypes import c_int64, c_size_t, c_void_p
 from functools import cache
 from importlib.util import find_spec
 from typing import NamedTuple
@@ -31,9 +30,9 @@ MOST_PAGES = 32
 SPAN_ROWS = 16  # no pack reaches further, or reading a stretch of the state would unpack much else
 UNIT = 64
 SLOT_BIT, _OFFSET_BIT, _LENGTH_BIT, _COUNT_BIT = 32, 26, 14, 7
-_DIGEST_BYTES = 32
+_DIGEST_BYTES = 16
 _SCRATCH_BYTES = 33 * PAGE  # for the planes of packs.c, or its pages
-_HEAD = struct.Struct("<32xIHH")  # after the digest: the size of the body, its codec, its count of pages
+_DIGEST_SEED = b"tidepool pack digest"
 _LEVEL, _CODE_LITERALS = 100, 1002  # libzstd's parameters
 _MATCHING, _CODING = {_LEVEL: 1}, {_LEVEL: -1000, _CODE_LITERALS: 1}
 
@@ -45,18 +44,11 @@ class Packs(NamedTuple):
     @classmethod
     def parse(cls, content: bytes | memoryview) -> Packs:
         """With all their pages. Raises `BadCopy`, but does not check digests."""
-        found, at = [], 0
-        while at + _HEAD.size <= len(content):
-            size, _, count = _HEAD.unpack_from(content, at)
-            if not (0 < count <= MOST_PAGES and size <= count * PAGE):
-                break
-            units = -(-(_HEAD.size + size) // UNIT)
-            found.append(at // UNIT << _OFFSET_BIT | units << _LENGTH_BIT | count << _COUNT_BIT)
-            at += units * UNIT
-        if at != len(content):
+        octets = np.frombuffer(content, np.uint8)
+        if (count := _calls().list_pages(start := pointer(octets), len(octets), None)) < 0:
             raise BadCopy("A pack is malformed.")
-        firsts = np.array(found, np.uint64)
-        return cls(np.frombuffer(content, np.uint8), _ranges(firsts, counts(firsts)))
+        _calls().list_pages(start, len(octets), pointer(addresses := np.empty(count, np.uint64)))
+        return cls(octets, addresses)
 
     def then(self, other: Packs) -> Packs:
         later = moved(other.addresses, len(self.content))
@@ -82,12 +74,19 @@ class Packs(NamedTuple):
         return [content[at : at + length] for at, length in extents]
 
     def digests(self) -> bytes:
-        return b"".join(pack[:_DIGEST_BYTES] for pack in self.each())
+        """As the packs give them, in the order in which those lie."""
+        return self._digests(None)
 
-    def check(self) -> None:
-        for pack in self.each():
-            if blake3(pack[_DIGEST_BYTES:]).digest() != pack[:_DIGEST_BYTES]:
-                raise BadCopy("A pack does not match its digest.")
+    def check(self) -> bytes:
+        """Returns the `digests`, or raises `BadCopy`."""
+        return self._digests(_digest_key())
+
+    def _digests(self, key: native.Key | None) -> bytes:
+        addresses, found = np.sort(self.addresses), np.empty((len(self.addresses), _DIGEST_BYTES), np.uint8)
+        source = pointer(self.content), self.content.nbytes, pointer(addresses), len(addresses)
+        if (count := _calls().list_digests(key and key.address, *source, pointer(found))) < 0:
+            raise BadCopy("A pack does not match its digest.")
+        return found[:count].tobytes()
 
     def unpack(self, buffer: Array | None = None) -> Array:
         """Nothing is verified. Raises `BadCopy`."""
@@ -104,19 +103,26 @@ class Packs(NamedTuple):
 
 def pack(pages: Array, rows: Array) -> Packs:
     """`rows` has each page's row. What it returns has been unpacked again, and compared with `pages`."""
-    spans = rows // SPAN_ROWS
-    starts = np.flatnonzero(np.diff(spans, prepend=-1))
-    within = np.arange(len(rows)) - np.repeat(starts, np.diff(starts, append=len(rows)))
-    runs = np.diff(np.flatnonzero(within % MOST_PAGES == 0), append=len(rows))
     assert pages.nbytes == len(rows) * PAGE
-    room = np.empty(pages.nbytes + len(runs) * UNIT, np.uint8)
-    size = _calls().pack(packer(), pointer(pages), pointer(runs), len(runs), pointer(room))
-    if len(runs) and not size:
+    if not (packs := _pack(pointer(pages), None, rows)):
         raise OSError(errno.EIO, "Pages did not unpack to what was packed. The host's memory may be faulty")
-    packs = Packs.parse((room[:size] if 2 * size > len(room) else room[:size].copy()).data)
-    for each in packs.each():
-        each[:_DIGEST_BYTES] = blake3(each[_DIGEST_BYTES:]).digest()
     return packs
+
+
+def pack_held(pool: native.Pool, slots: Array, key: native.Key, prints: Array, rows: Array) -> Packs | None:
+    """Likewise, straight from a runner's slots. None unless the packs unpack to pages with those `prints`."""
+    assert slots.dtype == np.uint32 and len(slots) == len(prints) == len(rows)
+    held = (c_void_p * 4)(ctypes.addressof(pool), key.address, pointer(slots), pointer(prints))
+    return _pack(None, held, rows)
+
+
+def _pack(pages: int | None, held: ctypes.Array[c_void_p] | None, rows: Array) -> Packs | None:
+    spans, addresses = rows.astype(np.int64) // SPAN_ROWS, np.empty(len(rows), np.uint64)
+    room = np.empty(len(rows) * (PAGE + UNIT), np.uint8)
+    size = _calls().pack(packer(), pages, held, pointer(spans), len(rows), pointer(room), pointer(addresses))
+    if len(rows) and not size:
+        return None
+    return Packs(room[:size] if 2 * size > len(room) else room[:size].copy(), addresses)
 
 
 def packed_bytes(pages: Array) -> int:
@@ -184,9 +190,17 @@ def _without_repeats(values: Array) -> Array:
 @cache
 def _calls() -> ctypes.CDLL:
     calls = native.calls()
-    calls.pack.argtypes, calls.pack.restype = (c_void_p, c_void_p, c_void_p, c_size_t, c_void_p), c_size_t
+    calls.pack.argtypes = c_void_p, c_void_p, c_void_p, c_void_p, c_size_t, c_void_p, c_void_p
+    calls.list_pages.argtypes = c_void_p, c_size_t, c_void_p
+    calls.list_digests.argtypes = c_void_p, c_void_p, c_size_t, c_void_p, c_size_t, c_void_p
+    calls.pack.restype = calls.list_pages.restype = calls.list_digests.restype = c_int64
     calls.unpack.argtypes = c_void_p, c_void_p, c_size_t, c_void_p, c_void_p, c_size_t, c_void_p
     return calls
+
+
+@cache
+def _digest_key() -> native.Key:
+    return native.Key(blake3(_DIGEST_SEED).digest(native.KEY_BYTES))
 
 
 @cache
@@ -209,9 +223,10 @@ class _Packer:
         finalize(self, zstd.ZSTD_freeDCtx, contexts[-1]).atexit = False
         if not all(contexts):
             raise MemoryError
-        self._scratch = np.empty((2, _SCRATCH_BYTES), np.uint8)
+        self._scratch = np.empty((3, _SCRATCH_BYTES), np.uint8)
+        self._key = _digest_key()
         functions = (ctypes.cast(each, c_void_p) for each in (zstd.ZSTD_compress2, zstd.ZSTD_decompressDCtx))
-        self.fields = (c_void_p * 10)(*functions, *contexts, *map(pointer, self._scratch))
+        self.fields = (c_void_p * 12)(*functions, *contexts, *map(pointer, self._scratch), self._key.address)
 
     def _compressor(self, settings: dict[int, int]) -> c_void_p:
         context = c_void_p(_zstd().ZSTD_createCCtx())

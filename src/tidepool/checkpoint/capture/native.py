@@ -97,6 +97,7 @@ def calls() -> ctypes.CDLL:
     )
     loaded.hash_pages.argtypes = c_void_p, c_void_p, c_void_p, c_size_t, c_void_p
     loaded.join_parts.argtypes = c_void_p, c_void_p, c_size_t, c_void_p
+    loaded.add_to_sums.argtypes = c_void_p, c_void_p, c_size_t, c_size_t, c_void_p, c_void_p
     loaded.look.argtypes = c_void_p, c_char_p, c_void_p, c_size_t, c_void_p
     loaded.madvise.argtypes = c_void_p, c_size_t, c_int  # libc's, since `mmap`'s keeps the lock
     loaded.use_vectors(512)
@@ -127,10 +128,12 @@ def anchors(pages: Array, wanted: Array) -> Array:
 class Key:
     """No job ever sees it or a fingerprint, and neither leaves the agent's memory."""
 
-    def __init__(self) -> None:
+    def __init__(self, known: bytes = b"") -> None:
+        """One that is `known` guards only against faults."""
         room = np.zeros(KEY_BYTES + 16 + 64, np.uint8)
         self.bytes = room[-address(room) % 64 :][: KEY_BYTES + 16]
-        self.bytes[:KEY_BYTES] = np.frombuffer(os.urandom(KEY_BYTES), np.uint8)
+        self.bytes[:KEY_BYTES] = np.frombuffer(known or os.urandom(KEY_BYTES), np.uint8)
+        self.address = address(self.bytes)
         self.bytes[KEY_BYTES:] = self.fingerprints(np.zeros(PAGE, np.uint8)).view(np.uint8)
 
     def fingerprints(self, pages: Array) -> Array:

@@ -10,14 +10,19 @@ enum { STRIDE = MOST / WORD + 64 }; /* between planes, which would otherwise sha
 enum { TRIAL_PAGES = 2, TRIAL_EVERY = 256 };
 enum { RAW, ZSTD, PLANES, DIFFERENCES };
 
-typedef struct { char digest[32]; uint32_t size; uint16_t codec, count; } Head;
+typedef struct { uint64_t half[2]; } Print;
+typedef struct { Print digest; uint32_t size; uint16_t codec, count; } Head;
+
+void fingerprint(const void *key, const void *pages, size_t count, Print *prints); /* in native.c */
+int gather(const void *pool, void *packer, const uint32_t *slots, size_t count, void *pages);
 
 /* One thread's libzstd and scratch space. The functions come from the library that Python has loaded. */
 typedef struct {
     size_t (*compress)(void *, void *, size_t, const void *, size_t);
     size_t (*decompress)(void *, void *, size_t, const void *, size_t);
     void *matching, *coding, *decoding; /* `coding` looks for next to no matches, as planes have none */
-    uint8_t *planes, *pages;
+    uint8_t *planes, *pages, *gathered;
+    const void *digest_key;
     uint64_t codec, trusted_pages; /* the last trial's choice, and for how much longer it holds */
     double expected;               /* the share that it left */
 } Packer;
@@ -169,25 +174,104 @@ size_t pack_block(Packer *packer, const uint8_t *block, unsigned kept, uint8_t *
     return pack_run(packer, packer->pages, count, out);
 }
 
-/* A pack for each of `counts`, end to end. Returns their size, or 0 if one did not unpack to its pages. */
-size_t pack(Packer *packer, const uint8_t *in, const int64_t *counts, size_t runs, uint8_t *out) {
+/* The last page is padded with zeros. Returns how many there are. */
+static size_t fingerprint_bytes(const void *key, const uint8_t *in, size_t size, Print *prints) {
+    uint8_t last[PAGE] __attribute__((aligned(64)));
+    size_t whole = size / PAGE, rest = size % PAGE;
+    fingerprint(key, in, whole, prints);
+    if (!rest) return whole;
+    memcpy(last, in + whole * PAGE, rest);
+    memset(last + rest, 0, PAGE - rest);
+    fingerprint(key, last, 1, prints + whole);
+    return whole + 1;
+}
+
+/* The fingerprint of the fingerprints of all that follows the digest. It guards against faults, so its key is known. */
+static Print digest_of(const void *key, const uint8_t *pack, size_t size) {
+    Print prints[MOST_PAGES + 1], digest = {{0}};
+    size_t count = fingerprint_bytes(key, pack + sizeof digest, size - sizeof digest, prints);
+    fingerprint_bytes(key, (const uint8_t *)prints, count * sizeof *prints, &digest);
+    return digest;
+}
+
+/* The address of a pack's first page. The fields are as in packs.py. */
+static uint64_t address_of(size_t at, size_t size, size_t count) { return at / UNIT << 26 | size / UNIT << 14 | count << 7; }
+static size_t offset_in(uint64_t address) { return (address >> 26) * UNIT; }
+static size_t size_in(uint64_t address) { return (address >> 14 & 4095) * UNIT; }
+
+/* Pages that a runner holds, with the fingerprints that they had in the job. */
+typedef struct { const void *pool, *key; const uint32_t *slots; const Print *prints; } Held;
+
+/* Packs `count` pages, which are either `in` or `held`, and gives their addresses. A pack ends where `spans` changes.
+ * Returns the size of all, or 0 if one did not unpack to its pages. */
+size_t pack(Packer *packer, const uint8_t *in, const Held *held, const int64_t *spans, size_t count, uint8_t *out,
+            uint64_t *addresses) {
     size_t at = packer->trusted_pages = 0; /* so that the same pages always give the same packs */
-    for (size_t run = 0; run < runs; in += counts[run++] * PAGE) {
-        size_t size = pack_run(packer, in, counts[run], out + at);
-        const uint8_t *again = open_pack(packer, out + at, size, counts[run] - 1);
-        if (!again || memcmp(again, in, counts[run] * PAGE)) return 0;
+    for (size_t first = 0, run; first < count; first += run) {
+        for (run = 1; run < MOST_PAGES && first + run < count && spans[first + run] == spans[first];) run++;
+        if (held && gather(held->pool, packer, held->slots + first, run, packer->gathered)) return 0;
+        const uint8_t *pages = held ? packer->gathered : in + first * PAGE;
+        size_t size = pack_run(packer, pages, run, out + at);
+        Print digest = digest_of(packer->digest_key, out + at, size), prints[MOST_PAGES];
+        memcpy(out + at, &digest, sizeof digest);
+        const uint8_t *again = open_pack(packer, out + at, size, run - 1); /* after the digest, which then has no gap */
+        if (!again) return 0;
+        if (held) fingerprint(held->key, again, run, prints);
+        if (held ? memcmp(prints, held->prints + first, run * sizeof *prints) : memcmp(again, pages, run * PAGE)) return 0;
+        for (size_t page = 0; page < run; page++) addresses[first + page] = address_of(at, size, run) + page;
         at += size;
     }
     return at;
 }
 
-/* Page i of `pages` gets what lies at `addresses[i]` of `in`. `order` sorts the addresses, whose fields are as
- * in packs.py. Returns 0 if a pack is malformed. */
+/* Counts the pages of packs that lie end to end, or returns -1. It gives their addresses too, unless that is null. */
+int64_t list_pages(const uint8_t *in, size_t in_size, uint64_t *addresses) {
+    size_t at = 0, pages = 0;
+    for (Head head; at + sizeof head <= in_size; pages += head.count) {
+        memcpy(&head, in + at, sizeof head);
+        if (!head.count || head.count > MOST_PAGES || head.size > head.count * PAGE) return -1;
+        size_t size = (sizeof head + head.size + UNIT - 1) / UNIT * UNIT;
+        for (size_t page = 0; addresses && page < head.count; page++)
+            addresses[pages + page] = address_of(at, size, head.count) + page;
+        at += size;
+    }
+    return at == in_size ? (int64_t)pages : -1;
+}
+
+/* Copies the digests of the packs at some sorted addresses. With a key, it checks them. Returns their count, or -1. */
+int64_t list_digests(const void *key, const uint8_t *in, size_t in_size, const uint64_t *addresses, size_t count,
+                     Print *digests) {
+    size_t found = 0;
+    for (size_t i = 0; i < count; i++) {
+        size_t at = offset_in(addresses[i]), size = size_in(addresses[i]);
+        if (!size || (i && addresses[i] >> 7 == addresses[i - 1] >> 7)) continue;
+        if (at + size > in_size || size > MOST + UNIT) return -1;
+        memcpy(digests + found, in + at, sizeof *digests);
+        Print digest = key ? digest_of(key, in + at, size) : digests[found];
+        if (memcmp(&digest, digests + found++, sizeof digest)) return -1;
+    }
+    return found;
+}
+
+/* Adds some bytes of a copy's file, from `slot` on, to the sums of their groups. See read_back.py. */
+void add_to_sums(const void *key, const uint8_t *in, size_t size, size_t slot, uint64_t *sums, uint8_t *counts) {
+    enum { GROUP = 16 };
+    for (size_t at = 0; at < size; at += PAGE, slot++) {
+        Print print = {{0}};
+        fingerprint_bytes(key, in + at, size - at < PAGE ? size - at : PAGE, &print);
+        size_t group = slot / GROUP, place = slot % GROUP;
+        sums[group] = (place ? sums[group] : 0) + print.half[0] * (2 * place + 1);
+        counts[group] = place + 1;
+    }
+}
+
+/* Page i of `pages` gets what lies at `addresses[i]` of `in`. `order` sorts the addresses.
+ * Returns 0 if a pack is malformed. */
 int unpack(Packer *packer, const uint8_t *in, size_t in_size, const uint64_t *addresses, const int64_t *order,
            size_t wanted, uint8_t *pages) {
     for (size_t first = 0, stop; first < wanted; first = stop) {
         uint64_t address = addresses[order[first]];
-        size_t at = (address >> 26) * UNIT, size = (address >> 14 & 4095) * UNIT, count = address >> 7 & 127;
+        size_t at = offset_in(address), size = size_in(address), count = address >> 7 & 127;
         int is_in_place = 1;
         for (stop = first; stop < wanted && addresses[order[stop]] >> 7 == address >> 7; stop++)
             is_in_place &= (addresses[order[stop]] & 127) == stop - first && order[stop] - order[first] == (int64_t)(stop - first);

@@ -11,13 +11,13 @@ from msgspec.structs import replace
 from tidepool.checkpoint import packs
 from tidepool.checkpoint.capture import native
 from tidepool.checkpoint.capture.blocks import verified
-from tidepool.checkpoint.capture.encoder import Changes, best_frame
+from tidepool.checkpoint.capture.encoder import xor_frame
 from tidepool.checkpoint.capture.held import HeldPages, Holding
 from tidepool.checkpoint.capture.imprint import Imprint
 from tidepool.checkpoint.capture.shifts import ShiftFinder
 from tidepool.checkpoint.disk.version import pack_batches
 from tidepool.checkpoint.errors import NoBase
-from tidepool.checkpoint.tables.arrays import BLOCK_PAGES, PAGE, Array, np, to_flags
+from tidepool.checkpoint.tables.arrays import BLOCK_PAGES, PAGE, Array, np, to_flags, to_masks
 from tidepool.checkpoint.tables.manifest import Manifest
 from tidepool.checkpoint.wire import codec
 from tidepool.checkpoint.wire.messages import (
@@ -33,7 +33,8 @@ from tidepool.model.job import Checkpoint
 
 _SAMPLE_FRAMES = 6
 _SAMPLE_BLOCKS = 64
-_FRAME_SHAPE = PLAIN_FRAME_PAGES, PAGE
+_ALL = slice(None)
+_GOOD_RATIO = 32  # a frame that shrinks this much is not searched for shifted data
 
 
 @dataclass
@@ -115,8 +116,7 @@ class SealedCapture:
             )
             if count <= _SAMPLE_BLOCKS * BLOCK_PAGES:
                 rows = np.flatnonzero(held)
-            buffer = np.empty((int(held[rows].sum()), PAGE), np.uint8)
-            sample = self.read(self.imprint, self.holding, rows, self.holding.slots[rows] != 0, buffer)
+            sample = self._read(self.imprint, self.holding, rows, self.holding.slots[rows] != 0)
             self.packing = (
                 sum(map(packs.packed_bytes, np.array_split(sample, -(-len(sample) // BLOCK_PAGES))))
                 / sample.nbytes
@@ -129,24 +129,27 @@ class SealedCapture:
                 )
         return len(codec.offer_of(manifest).manifest) + int(packing * manifest.page_bytes), packing
 
-    def read(self, imprint: Imprint, holding: Holding, rows: Array, flags: Array, to: Array) -> Array:
-        slots = holding.slots[rows][flags]
-        return verified(
-            self.held, self.key, partial(self.held.read, slots, to), imprint.prints_of(rows, flags)
-        )
+    def _read(
+        self, imprint: Imprint, holding: Holding, rows: Array, flags: Array, some: slice = _ALL
+    ) -> Array:
+        slots, prints = holding.slots[rows][flags][some], imprint.prints_of(rows, flags)[some]
+        read = partial(self.held.read, slots, np.empty((len(slots), PAGE), np.uint8))
+        return verified(self.held, self.key, read, prints)
 
     def _whole(self, rows: Array) -> Iterator[Frame]:
-        work = pack_batches(rows, self.manifest.page_counts[rows], PLAIN_FRAME_PAGES, SHORT_FRAME_ROWS)
-        buffer = np.empty(_FRAME_SHAPE, np.uint8)
-        for some in work:
-            present = self.manifest.present(some)
-            pages = self.read(self.imprint, self.holding, some, present, buffer)
-            yield self._sealed(best_frame(Changes(some, some, present, present, pages), None, None), None)
+        for some in pack_batches(rows, self.manifest.page_counts[rows], PLAIN_FRAME_PAGES, SHORT_FRAME_ROWS):
+            yield self._packed(some, [-1] * len(some), self.manifest.present(some), None)
 
-    def _sealed(self, frame: Frame, base: Checkpoint | None) -> Frame:
-        if frame.encoding is not Encoding.PACKED:
-            return frame
-        return replace(frame, seal=codec.seal_of(frame, self.manifest.checkpoint, base))
+    def _packed(self, rows: Array, sources: list[int], sent: Array, base: Checkpoint | None) -> Frame:
+        of_pages = rows[sent.nonzero()[0]]
+        slots, prints = self.holding.slots[rows][sent], self.imprint.prints_of(rows, sent)
+        packed = self.held.pack(slots, self.key, prints, of_pages) or packs.pack(
+            self._read(self.imprint, self.holding, rows, sent), of_pages
+        )
+        frame = Frame(
+            rows.tolist(), sources, to_masks(sent).tolist(), Encoding.PACKED, [], packed.content.data
+        )
+        return replace(frame, seal=codec.seal_of(frame, packed.digests(), self.manifest.checkpoint, base))
 
     def _sent(self, base: Ancestor, rows: Array) -> Array:
         sent: Array = to_flags(base.dirty[rows]) & self.manifest.present(rows)
@@ -171,35 +174,47 @@ class SealedCapture:
         return self._offers[name]
 
     def _frames(self, base: Ancestor, work: list[Array]) -> Iterator[Frame]:
-        buffer, former = np.empty(_FRAME_SHAPE, np.uint8), np.empty(_FRAME_SHAPE, np.uint8)
-        read_base = partial(self._read_base, base)
-        shifts = ShiftFinder(base.imprint, self.key, read_base) if base.imprint else None
+        shifts = ShiftFinder(base.imprint, self.key, partial(self._read_base, base)) if base.imprint else None
         for rows in work:
-            if frame := self._sampled.get((base.manifest.checkpoint, int(rows[0]), len(rows))):
-                yield frame
-                continue
-            sent, sources = self._sent(base, rows), base.sources[rows]
-            pages = self.read(self.imprint, self.holding, rows, sent, buffer)
-            changes = Changes(rows, sources, self.manifest.present(rows), sent, pages)
-            frame = best_frame(changes, self._former_pages(base, changes, former), shifts)
-            yield self._sealed(frame, base.manifest.checkpoint)
+            sampled = self._sampled.get((base.manifest.checkpoint, int(rows[0]), len(rows)))
+            yield sampled or self._best_frame(base, rows, shifts)
 
-    def _former_pages(self, base: Ancestor, changes: Changes, to: Array) -> Array | None:
+    def _best_frame(self, base: Ancestor, rows: Array, shifts: ShiftFinder | None) -> Frame:
+        """No one encoding suits all state. See journal/packed-frames.md."""
+        present, sources = self.manifest.present(rows), base.sources[rows]
+        sent = to_flags(base.dirty[rows]) & present
+        read, count = partial(self._read, self.imprint, self.holding, rows, sent), int(np.count_nonzero(sent))
+        is_all_new = to_masks(sent) == to_masks(present)
+        former = self._former_pages(base, sources, sent)
+        if not (frame := None if former is None else xor_frame(rows, sources, sent, read(), former)):
+            kept = [-1] * len(rows) if is_all_new.all() else sources.tolist()
+            frame = self._packed(rows, kept, sent, base.manifest.checkpoint)
+        # Data that has moved changes every page in its way, which scattered writes seldom do.
+        may_have_moved = 4 * np.count_nonzero(sent[is_all_new]) >= count
+        is_large = len(frame.payload) * _GOOD_RATIO > count * PAGE > 0
+        if (
+            shifts
+            and may_have_moved
+            and is_large
+            and (patch := shifts.patch(read, count, sources, len(frame.payload)))
+        ):
+            return Frame(frame.rows, sources.tolist(), frame.sent, Encoding.PATCH, *patch)
+        return frame
+
+    def _former_pages(self, base: Ancestor, sources: Array, sent: Array) -> Array | None:
         """The sent pages as they were, if all are known."""
-        known = changes.sources >= 0
-        if not (base.holding and known.any()):
+        if not (base.holding and (known := sources >= 0).any()):
             return None
-        flags = changes.sent[known] & base.manifest.present(changes.sources[known])
-        pages = self._read_base(base, changes.sources[known], flags, to)
-        if pages is None or len(pages) == len(changes.pages):
+        flags = sent[known] & base.manifest.present(sources[known])
+        pages, count = self._read_base(base, sources[known], flags), np.count_nonzero(sent)
+        if pages is None or len(pages) == count:
             return pages
-        spread, were_there = np.zeros_like(changes.pages), np.zeros_like(changes.sent)
+        spread, were_there = np.zeros((count, PAGE), np.uint8), np.zeros_like(sent)
         were_there[known] = flags
-        spread[were_there[changes.sent]] = pages
+        spread[were_there[sent]] = pages
         return spread
 
-    def _read_base(self, base: Ancestor, rows: Array, flags: Array, to: Array | None = None) -> Array | None:
+    def _read_base(self, base: Ancestor, rows: Array, flags: Array) -> Array | None:
         if not ((holding := base.holding) and base.imprint and holding.slots[rows][flags].all()):
             return None
-        to = np.empty((int(flags.sum()), PAGE), np.uint8) if to is None else to
-        return self.read(base.imprint, holding, rows, flags, to)
+        return self._read(base.imprint, holding, rows, flags)

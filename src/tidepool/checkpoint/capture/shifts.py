@@ -11,21 +11,27 @@ import os
 from collections.abc import Callable
 from ctypes import byref
 from functools import cached_property
+from typing import NamedTuple
 
 from tidepool.checkpoint.capture import native
 from tidepool.checkpoint.capture.imprint import Imprint
 from tidepool.checkpoint.capture.native import address
-from tidepool.checkpoint.tables.arrays import BLOCK, PAGE, Array, np
+from tidepool.checkpoint.tables.arrays import BLOCK_PAGES, PAGE, Array, np
 from tidepool.checkpoint.wire import codec
 from tidepool.checkpoint.wire.messages import MAX_REFERENCE_ROWS
 
-_PROBE_BYTES = BLOCK + 32  # any moved stretch of this length has an anchor in it
+_PROBE_PAGES = BLOCK_PAGES + 1  # any moved stretch of this length has an anchor in it
 _PATIENCE = 8  # after so many frames in a row with no hit, only one in so many is probed
 _SEARCHED_BYTES = 4 * 2**20  # in vain, after which a frame is searched only if its probe hits
 _MAX_HITS = 16384
 # Of the packs' size. Each holder has to rebuild a patch or an XOR from its base, and pack the pages itself.
 WORTH_A_BASE = 0.5
 _LEAST_REST, _MOST_REST = 8, 64  # frames, after one that was not. Heaps have many hits that lead nowhere.
+
+
+class Patch(NamedTuple):
+    reference: list[int]  # the base's rows that it refers to
+    content: memoryview
 
 
 def _patch(content: Array, dictionary: Array) -> bytes:
@@ -39,22 +45,25 @@ class ShiftFinder:
         self._base, self._key, self._read = base, key, read
         self._misses = self._missed_bytes = self._resting = self._rest = 0
 
-    def patch(self, pages: Array, sources: Array, usual_bytes: int) -> tuple[list[int], bytes]:
-        """The base's rows that it refers to, or none, and the patch."""
-        content, manifest = pages.reshape(-1), self._base.manifest
+    def patch(
+        self, read: Callable[[slice], Array], count: int, sources: Array, usual_bytes: int
+    ) -> Patch | None:
+        """If it is worth a base. `read` gives some of the `count` pages, most of which are seldom looked at."""
+        manifest = self._base.manifest
         if self._resting:
             self._resting -= 1
-            return [], b""
+            return None
         self._misses += 1
         if self._misses > _PATIENCE and self._misses % _PATIENCE:
-            return [], b""
-        if self._misses > _PATIENCE or self._missed_bytes + len(content) > _SEARCHED_BYTES:
-            middle = max(len(content) - _PROBE_BYTES, 0) // 2
-            if not self._hits(content[middle:][:_PROBE_BYTES]):
-                return [], b""
+            return None
+        if self._misses > _PATIENCE or self._missed_bytes + count * PAGE > _SEARCHED_BYTES:
+            middle = max(count - _PROBE_PAGES, 0) // 2
+            if not self._hits(read(slice(middle, middle + _PROBE_PAGES)).reshape(-1)):
+                return None
+        content = read(slice(count)).reshape(-1)
         self._missed_bytes += len(content)
         if not (hits := self._hits(content)):
-            return [], b""
+            return None
         near = [*hits, *(row - 1 for row in hits), *(row + 1 for row in hits), *sources.tolist()]
         rows = np.array(
             sorted([row for row in dict.fromkeys(near) if 0 <= row < len(manifest)][:MAX_REFERENCE_ROWS])
@@ -66,9 +75,9 @@ class ShiftFinder:
             patch = _patch(content, held)
         if len(rows) and len(patch) < WORTH_A_BASE * usual_bytes:
             self._misses = self._missed_bytes = self._rest = 0
-        else:
-            self._resting, self._rest = self._rest, min(max(2 * self._rest, _LEAST_REST), _MOST_REST)
-        return rows.tolist(), patch
+            return Patch(rows.tolist(), memoryview(patch))
+        self._resting, self._rest = self._rest, min(max(2 * self._rest, _LEAST_REST), _MOST_REST)
+        return None
 
     def _patch_by_fingerprints(self, content: Array, hits: dict[int, int]) -> tuple[Array, bytes]:
         manifest = self._base.manifest

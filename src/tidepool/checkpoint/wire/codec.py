@@ -112,13 +112,12 @@ def packed_frame(rows: list[int], sources: list[int], sent: list[int], packed: P
     return Frame(rows, sources, sent, Encoding.PACKED, [], packed.content.data, picks)
 
 
-def seal_of(frame: Frame, checkpoint: Checkpoint, base: Checkpoint | None) -> bytes:
+def seal_of(frame: Frame, digests: bytes, checkpoint: Checkpoint, base: Checkpoint | None) -> bytes:
     """The runner's word that those packs, which it has unpacked and compared, make those blocks.
 
     Only a runner gives it. A holder takes a frame that still bears it unopened, and unpacks any other.
     """
     roots = checkpoint.root, base.root if base and max(frame.sources) >= 0 else ""
-    digests = Packs.parse(frame.payload).digests()
     return blake3(
         msgpack.encode((*roots, frame.rows, frame.sources, frame.sent, frame.picks, digests))
     ).digest()
@@ -186,10 +185,12 @@ def store_frame(frame: Frame, manifest: Manifest, base: Reader | None, writer: P
         return new
 
     if frame.encoding is Encoding.PACKED:
-        (packed := _packs_in(frame)).check()
+        digests = (packed := _packs_in(frame)).check()
         if not frame.seal:
             verified(packed.unpack())
-        elif frame.seal != seal_of(frame, manifest.checkpoint, base.manifest.checkpoint if base else None):
+        elif frame.seal != seal_of(
+            frame, digests, manifest.checkpoint, base.manifest.checkpoint if base else None
+        ):
             raise BadCopy("A frame does not match its seal.")
     else:
         size = int(np.count_nonzero(sent)) * PAGE

@@ -7,7 +7,7 @@ from __future__ import annotations
 
 from collections.abc import Iterable, Iterator
 
-from tidepool.checkpoint.capture.encoder import Changes, xor_frame
+from tidepool.checkpoint.capture.encoder import xor_frame
 from tidepool.checkpoint.disk.record import Table
 from tidepool.checkpoint.disk.version import Reader, pack_batches
 from tidepool.checkpoint.tables import spill
@@ -40,8 +40,8 @@ class Difference:
                 flags, frame = sent[at], None
                 packed = base.read_packed(manifest, self._table, some, flags)
                 if formers[at][flags].any() and (misses < _PATIENCE or not misses % _PATIENCE):
-                    changes = Changes(some, sources[at], manifest.present(some), flags, packed.unpack())
-                    frame = xor_frame(changes, base.read_unverified(formers[at][flags]))
+                    former = base.read_unverified(formers[at][flags])
+                    frame = xor_frame(some, sources[at], flags, packed.unpack(), former)
                 misses = 0 if frame else misses + 1
                 yield frame or codec.packed_frame(
                     some.tolist(), sources[at].tolist(), to_masks(flags).tolist(), packed

@@ -121,7 +121,7 @@ def _filled(
         rows, sources, sent = (each[at : at + most_rows] for each in (frame.rows, frame.sources, frame.sent))
         packed = lease.read_packed(manifest, table, np.array(rows), to_flags(np.array(sent)))
         again = packed_frame(rows, sources, sent, packed)
-        is_same = frame.seal == seal_of(again, manifest.checkpoint, delta.offer.base)
+        is_same = frame.seal == seal_of(again, packed.digests(), manifest.checkpoint, delta.offer.base)
         yield replace(again, seal=frame.seal) if is_same else again
 
 
