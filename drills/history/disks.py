@@ -126,14 +126,23 @@ def _pages_at(file: int, pack: int) -> memoryview:
     body = content[_PACK.size :][:size]
     if codec < 2:
         return memoryview(zstandard.decompress(body) if codec else body)
+    if codec == 3:
+        return _summed(body, count * 512)
     planes, at = [], _PLANES.size
     for size in _PLANES.unpack_from(body):
         plane, at = body[at : at + size], at + size
         planes.append(np.frombuffer(plane if size == count * 512 else zstandard.decompress(plane), np.uint8))
-    words = np.stack(planes, axis=1).view("<u8").reshape(-1)
-    if codec == 3:
-        words = (words >> np.uint64(1) ^ -(words & np.uint64(1))).cumsum().cumsum()
-    return memoryview(words.tobytes())
+    return memoryview(np.stack(planes, axis=1).tobytes())
+
+
+def _summed(body: bytes, count: int) -> memoryview:
+    bends, at = list[int](), 0
+    while len(bends) < count:
+        bits = body[at]
+        series, at = int.from_bytes(body[at + 1 : at + 1 + 2 * bits], "little"), at + 1 + 2 * bits
+        bends += [(series >> i * bits) % 2**bits for i in range(16)]
+    words = np.array(bends, "<u8")
+    return memoryview((words >> np.uint64(1) ^ -(words & np.uint64(1))).cumsum().cumsum().tobytes())
 
 
 def _fingerprints(content: bytes) -> bytes:

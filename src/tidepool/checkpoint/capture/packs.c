@@ -5,9 +5,9 @@
 #include <stdint.h>
 #include <string.h>
 
-enum { PAGE = 4096, MOST_PAGES = 32, MOST = MOST_PAGES * PAGE, UNIT = 64, WORD = 8 };
+enum { PAGE = 4096, MOST_PAGES = 32, MOST = MOST_PAGES * PAGE, UNIT = 64, WORD = 8, SERIES = 16 };
 enum { STRIDE = MOST / WORD + 64 }; /* between planes, which would otherwise share their places in the cache */
-enum { TRIAL_PAGES = 2, TRIAL_EVERY = 256 };
+enum { TRIAL_PAGES = 2, TRIAL_EVERY = 1024 };
 enum { RAW, ZSTD, PLANES, DIFFERENCES };
 
 typedef struct { uint64_t half[2]; } Print;
@@ -28,10 +28,9 @@ typedef struct {
 } Packer;
 
 typedef uint8_t Bytes __attribute__((vector_size(16), aligned(1), may_alias));
-typedef uint64_t Words __attribute__((vector_size(16), aligned(1), may_alias));
 typedef uint64_t Word __attribute__((aligned(1), may_alias));
 
-#define UNROLLED _Pragma("GCC unroll 8")
+#define UNROLLED _Pragma("GCC unroll 16")
 #define ZIP_2(at) at, at + 16, at + 1, at + 17
 #define ZIP_8(at) ZIP_2(at), ZIP_2(at + 2), ZIP_2(at + 4), ZIP_2(at + 6)
 #ifdef __clang__
@@ -52,33 +51,61 @@ static inline __attribute__((always_inline)) void riffle(Bytes *lines, int times
     }
 }
 
-/* Byte k of every word goes to plane k. A smooth series of doubles leaves small second differences. */
-static inline __attribute__((always_inline)) void split(const uint8_t *in, size_t size, uint8_t *planes, int codec) {
-    Words before = {0};
+/* Byte k of every word goes to plane k. */
+static void split(const uint8_t *in, size_t size, uint8_t *planes) {
     for (size_t at = 0; at < size; at += WORD * sizeof(Bytes)) {
         Bytes lines[WORD];
-        UNROLLED for (int i = 0; i < WORD; i++) {
-            Words words = ((const Words *)(in + at))[i], between = {before[1], words[0]};
-            Words bend = words - 2 * between + before;
-            before = words;
-            if (codec == DIFFERENCES) words = bend << 1 ^ -(bend >> 63);
-            lines[i] = (Bytes)words;
-        }
+        UNROLLED for (int i = 0; i < WORD; i++) lines[i] = ((const Bytes *)(in + at))[i];
         riffle(lines, 4);
         UNROLLED for (int k = 0; k < WORD; k++) *(Bytes *)(planes + k * STRIDE + at / WORD) = lines[k];
     }
 }
 
-static void join(const uint8_t *const *planes, size_t size, uint8_t *out, int codec) {
+static void join(const uint8_t *const *planes, size_t size, uint8_t *out) {
     for (size_t at = 0; at < size; at += WORD * sizeof(Bytes)) {
         Bytes lines[WORD];
         UNROLLED for (int k = 0; k < WORD; k++) lines[k] = *(const Bytes *)(planes[k] + at / WORD);
         riffle(lines, 3);
         UNROLLED for (int i = 0; i < WORD; i++) ((Bytes *)(out + at))[i] = lines[i];
     }
+}
+
+/* A smooth series of doubles leaves small second differences. Each sixteen keep only as many bits as the largest. */
+static size_t narrow(const uint8_t *in, size_t size, uint8_t *out) {
+    uint64_t word = 0, step = 0, bends[SERIES];
+    uint8_t *at = out;
+    for (const Word *next = (const Word *)in; next < (const Word *)(in + size);) {
+        uint64_t all = 0;
+        if (at + 1 + sizeof bends + WORD > out + size) return size;
+        UNROLLED for (int i = 0; i < SERIES; i++, next++) {
+            uint64_t bend = *next - word - step;
+            step += bend, word = *next;
+            all |= bends[i] = bend << 1 ^ -(bend >> 63);
+        }
+        unsigned bits = *at++ = !all ? 0 : all >> 56 ? 64 : 64 - __builtin_clzll(all | 128);
+        UNROLLED for (unsigned i = 0; i < SERIES; i++) { /* a word's first byte is the last of the one before it */
+            unsigned shift = i * bits % 8;
+            *(Word *)(at + i * bits / 8) = bends[i] << shift | (i ? bends[i - 1] >> 1 >> (bits - shift - 1) % 64 : 0);
+        }
+        at += bits * SERIES / 8;
+    }
+    memset(at, 0, WORD); /* so that every word can be read at once */
+    return at + WORD - out;
+}
+
+static int widen(const uint8_t *in, size_t in_size, uint8_t *out, size_t size) {
     uint64_t word = 0, step = 0;
-    if (codec == DIFFERENCES)
-        UNROLLED for (Word *at = (Word *)out; at < (Word *)(out + size); at++) *at = word += step += *at >> 1 ^ -(*at & 1);
+    for (const uint8_t *end = in + in_size, *stop = out + size; out < stop; out += SERIES * WORD) {
+        unsigned bits = in < end ? *in++ : 255;
+        if (bits > 64 || in + bits * SERIES / 8 + WORD > end) return 0;
+        uint64_t mask = bits < 64 ? (1ull << bits) - 1 : ~0ull;
+        UNROLLED for (unsigned i = 0; i < SERIES; i++) {
+            uint64_t bend = *(const Word *)(in + i * bits / 8) >> i * bits % 8 & mask;
+            ((Word *)out)[i] = word += step += bend >> 1 ^ -(bend & 1);
+        }
+        in += bits * SERIES / 8;
+    }
+    return 1;
 }
 
 /* Whether 256 of its bytes make so few equal pairs that coding them would gain little. Noise makes 128. */
@@ -92,12 +119,12 @@ static int is_noise(const uint8_t *plane, size_t size) {
 /* Returns the bytes that it wrote, or `size` if that saves nothing. An error of libzstd is a vast number. */
 static size_t encode(Packer *packer, int codec, const uint8_t *in, size_t size, uint8_t *out) {
     if (codec == RAW) return size;
+    if (codec == DIFFERENCES) return narrow(in, size, out);
     if (codec == ZSTD) {
         size_t packed = packer->compress(packer->matching, out, size, in, size);
         return packed < size ? packed : size;
     }
-    if (codec == PLANES) split(in, size, packer->planes, PLANES);
-    else split(in, size, packer->planes, DIFFERENCES);
+    split(in, size, packer->planes);
     size_t each = size / WORD, at = WORD * sizeof(uint16_t);
     for (int k = 0; k < WORD; k++) {
         const uint8_t *plane = packer->planes + k * STRIDE;
@@ -114,7 +141,8 @@ static const uint8_t *decode(Packer *packer, Head head, const uint8_t *in, uint8
     size_t size = head.count * PAGE, each = size / WORD, at = WORD * sizeof(uint16_t);
     if (head.codec == RAW) return head.size == size ? in : NULL;
     if (head.codec == ZSTD) return packer->decompress(packer->decoding, out, size, in, head.size) == size ? out : NULL;
-    if (head.codec > DIFFERENCES || head.size < at) return NULL;
+    if (head.codec == DIFFERENCES) return widen(in, head.size, out, size) ? out : NULL;
+    if (head.codec != PLANES || head.size < at) return NULL;
     const uint8_t *planes[WORD];
     for (int k = 0; k < WORD; k++) {
         uint16_t packed;
@@ -125,18 +153,18 @@ static const uint8_t *decode(Packer *packer, Head head, const uint8_t *in, uint8
         planes[k] = packed == each ? in + at : room;
         at += packed;
     }
-    join(planes, size, out, head.codec);
+    join(planes, size, out);
     return out;
 }
 
-/* Tries each codec on the middle of a run. A dearer one must save a tenth more than the best before it. */
+/* Tries each codec on the middle of a run. A dearer one must save a twentieth more than the best before it. */
 static int choose(Packer *packer, const uint8_t *in, size_t count, uint8_t *scratch, double *share) {
     size_t size = (count < TRIAL_PAGES ? count : TRIAL_PAGES) * PAGE, least = size;
     const uint8_t *sample = in + (count - size / PAGE) / 2 * PAGE;
     int best = RAW;
-    for (const int *codec = (const int[]){PLANES, DIFFERENCES, ZSTD, RAW}; *codec != RAW; codec++) {
+    for (const int *codec = (const int[]){DIFFERENCES, PLANES, ZSTD, RAW}; *codec != RAW; codec++) {
         size_t packed = encode(packer, *codec, sample, size, scratch);
-        if (10 * packed < 9 * least) best = *codec, least = packed;
+        if (20 * packed < 19 * least) best = *codec, least = packed;
     }
     *share = (double)least / size;
     return best;
