@@ -280,7 +280,8 @@ def test_any_slots_are_read_as_they_are(tmp_path, seed):
     file, count = heap.Heaps(tmp_path / "pages").open(), 3000
     pages = rng.integers(0, 256, (2 * count, PAGE), np.uint8)
     slots = np.concatenate([np.arange(count), np.arange(count) + IN_MEMORY]).astype(np.uint32)
-    file.write(slots, pages)
+    file.write(0, pages[:count].reshape(-1))
+    file.write(IN_MEMORY, pages[count:].reshape(-1))
     pages[0] = 0
     for step in (1, 2, 5, 40):
         some = (np.cumsum(rng.integers(0, step + 1, 2500)) + rng.integers(count)) % len(slots)

@@ -138,8 +138,8 @@ def _wanted(want: Want, manifest: Manifest) -> Array:
 
 def _wanted_frames(source: Source, delta: Iterator[Frame], wanted: Array) -> Iterator[Frame]:
     for frame in delta if wanted.any() else ():
-        if wanted[frame.rows].any():
-            wanted[frame.rows] = False
+        if wanted[rows := np.array(frame.rows)].any():
+            wanted[rows] = False
             yield frame
     if wanted.any():
         yield from source.whole(np.flatnonzero(wanted))
@@ -222,13 +222,13 @@ class Receiver:
         if self._allowed_bytes < 0:  # so one frame may pass it, and every order makes headway
             raise Outgrown(arrival.missing_bytes())
         self._allowed_bytes -= len(frame.payload)
-        codec.check_frame(frame, arrival.manifest, self._base)
-        if not self._owed[frame.rows].any():
+        checked = codec.check_frame(frame, arrival.manifest, self._base)
+        if not self._owed[checked.rows].any():
             raise BadCopy("A frame has no block that was asked for.")
-        self._owed[frame.rows] = False
+        self._owed[checked.rows] = False
         with arrival.lock:
-            if arrival.missing[frame.rows].any():
-                self._store_frame(frame, arrival)
+            if arrival.missing[checked.rows].any():
+                self._store_frame(frame, checked, arrival)
         self._store.arrivals.advanced()
         return not arrival.missing_rows and bool(self._owed.any())
 
@@ -250,16 +250,16 @@ class Receiver:
             if not (resumable or arrival.writer.is_listed or self._bounds.in_memory):
                 self._job_store.compact()  # it lacked room, which the next try may then find
 
-    def _store_frame(self, frame: Frame, arrival: Arrival) -> None:
+    def _store_frame(self, frame: Frame, checked: codec.Checked, arrival: Arrival) -> None:
         try:
-            table = codec.store_frame(frame, arrival.manifest, self._base, arrival.writer)
+            codec.store_frame(frame, checked, arrival.manifest, self._base, arrival.writer)
         except BadCopy:
             if self._base and not self._job_store.recheck(self._base, frame.sources + frame.reference):
                 raise NoCopy("The receiver's own base has gone bad, and has been set aside.") from None
             raise
         assert arrival.delta is not None
         has_that_base = self._base and self._base.manifest.checkpoint == arrival.delta.offer.base
-        arrival.fill(np.array(frame.rows), table, frame if frame.stands_alone or has_that_base else None)
+        arrival.fill(checked.rows, checked.table, frame if frame.stands_alone or has_that_base else None)
 
     def _adopt_known_blocks(self, arrival: Arrival) -> None:
         if self._base:

@@ -48,7 +48,7 @@ class ShiftFinder:
     def patch(
         self, read: Callable[[slice], Array], count: int, sources: Array, usual_bytes: int
     ) -> Patch | None:
-        """If it is worth a base. `read` gives some of the `count` pages, most of which are seldom looked at."""
+        """If it is worth a base. `read` gives some of the `count` pages."""
         manifest = self._base.manifest
         if self._resting:
             self._resting -= 1

@@ -107,17 +107,18 @@ class PageFile:
         content = self.read(slots).reshape(-1)
         return packs.Packs(content, packs.moved(addresses, (np.searchsorted(slots, firsts) - firsts) * PAGE))
 
-    def write(self, slots: Array, pages: Array) -> None:
-        """The disk works behind it, so that little is left for `sync`."""
+    def write(self, first: int, content: Array) -> None:
+        """Bytes, from that slot on. The disk works behind it, so that little is left for `sync`."""
         spill.shed_now_and_then()
-        for start, stop in consecutive_runs(slots):
-            file, slot = divmod(int(slots[start]), IN_MEMORY)
-            content, descriptor = pages[start:stop], self._descriptors[file]
-            if not file and self._direct is not None and stop - start >= _LEAST_DIRECT_PAGES:
-                content, descriptor = _aligned(content), self._direct
-            elif not file:
-                self._unstarted_bytes += content.nbytes
-            write_all(descriptor, content.reshape(-1).data, slot * PAGE)
+        (file, slot), whole = divmod(first, IN_MEMORY), len(content) // PAGE * PAGE
+        descriptor = self._descriptors[file]
+        if not file and self._direct is not None and whole >= _LEAST_DIRECT_PAGES * PAGE:
+            write_all(self._direct, _aligned(content[:whole]).data, slot * PAGE)
+        else:
+            write_all(descriptor, content[:whole].data, slot * PAGE)
+            self._unstarted_bytes += 0 if file else whole
+        if rest := content[whole:].tobytes():  # as a whole page, or the kernel would read the old one first
+            write_all(descriptor, memoryview(rest.ljust(PAGE, b"\0")), slot * PAGE + whole)
         if self._unstarted_bytes >= _WRITE_BEHIND_BYTES:
             self._unstarted_bytes = 0
             _libc.sync_file_range(self._descriptors[0], ctypes.c_int64(0), ctypes.c_int64(0), _START_WRITING)
@@ -164,9 +165,9 @@ def read_short_runs(files: tuple[int, int], slots: Array, to: Array, gap: int) -
     return int(native.calls().read_slots(*files, *tables, address(to), address(spare), gap, size))
 
 
-def _aligned(pages: Array) -> Array:
-    if not pages.ctypes.data % PAGE:
-        return pages
-    copy = aligned_pages(len(pages))
-    copy[:] = pages
+def _aligned(content: Array) -> Array:
+    if not content.ctypes.data % PAGE:
+        return content
+    copy = aligned_pages(len(content) // PAGE).reshape(-1)
+    copy[:] = content
     return copy

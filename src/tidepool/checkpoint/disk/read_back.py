@@ -7,13 +7,15 @@ this run has written has a *sum* of its own, and those can be checked in the dis
 from __future__ import annotations
 
 import threading
+from contextlib import suppress
 from functools import cache
 
-from tidepool.checkpoint.capture.native import Key
+from tidepool.checkpoint.capture import native
+from tidepool.checkpoint.capture.native import Key, address
 from tidepool.checkpoint.disk.pages import PageFile, aligned_pages
 from tidepool.checkpoint.errors import BadCopy
 from tidepool.checkpoint.tables import spill
-from tidepool.checkpoint.tables.arrays import BLOCK_PAGES, Array, block_pages, np
+from tidepool.checkpoint.tables.arrays import BLOCK, BLOCK_PAGES, PAGE, Array, block_pages, np
 
 _READ_GROUPS = 128  # at a time, into huge pages
 
@@ -23,15 +25,12 @@ def _key() -> Key:
     return Key()
 
 
-def _sums_of(slots: Array, pages: Array) -> tuple[Array, Array, Array]:
-    """The groups of some slots; for each, the pages' part of its sum, and how many it has up to them.
-
-    A sum adds up its pages' fingerprints, weighted by their places. That is five times as quick as BLAKE3.
-    """
-    groups, places = np.divmod(slots, BLOCK_PAGES)
-    terms = _key().fingerprints(pages)[:, 0] * (2 * places.astype(np.uint64) + np.uint64(1))
-    starts = np.flatnonzero(np.concatenate(([True], groups[1:] != groups[:-1])))
-    return groups[starts], np.add.reduceat(terms, starts), places[np.append(starts[1:], len(slots)) - 1] + 1
+def _add_to(sums: Array, counts: Array, slot: int, content: Array) -> None:
+    """A sum adds up its pages' fingerprints, weighted by their places. `counts` says of how many it is."""
+    assert slot * PAGE + content.nbytes <= len(sums) * BLOCK
+    native.calls().add_to_sums(
+        _key().address, address(content), content.nbytes, slot, address(sums), address(counts)
+    )
 
 
 class ReadBack:
@@ -42,14 +41,11 @@ class ReadBack:
         self._sums: Array = np.zeros(0, np.uint64)
         self._summed_pages: Array = np.zeros(0, np.uint8)  # 0 if it has no sum
 
-    def wrote(self, slots: Array, pages: Array) -> None:
-        """A group is written from its start on, in any number of steps."""
-        groups, sums, counts = _sums_of(slots, pages)
+    def wrote(self, slot: int, content: Array) -> None:
+        """With zeros up to a whole slot. A group is written from its start on, in any number of steps."""
         with self._lock:
-            self._reach(groups)
-            if slots[0] % BLOCK_PAGES:
-                sums[:1] += self._sums[groups[:1]]
-            self._sums[groups], self._summed_pages[groups] = sums, counts
+            self._reach(-(-(slot * PAGE + content.nbytes) // BLOCK))
+            _add_to(self._sums, self._summed_pages, slot, content)
 
     def forget_sums(self, groups: Array) -> None:
         with self._lock:
@@ -67,17 +63,19 @@ class ReadBack:
         is_right, buffer = np.zeros(len(groups), bool), aligned_pages(_READ_GROUPS * BLOCK_PAGES)
         for start in range(0, len(groups), _READ_GROUPS):
             some = slice(start, start + _READ_GROUPS)
-            slots, summed = block_pages(groups[some]), np.arange(BLOCK_PAGES) < counts[some, None]
-            try:
-                found = _sums_of(slots[summed], disk.read(slots[summed], buffer))[1]
-            except BadCopy:
-                continue
-            is_right[some] = found == sums[some]
+            slots = block_pages(groups[some])
+            slots[np.arange(BLOCK_PAGES) >= counts[some, None]] = (
+                0  # which gives zeros, and those add nothing
+            )
+            found = np.empty(len(slots), np.uint64)
+            with suppress(BadCopy):
+                _add_to(found, np.empty(len(slots), np.uint8), 0, disk.read(slots.reshape(-1), buffer))
+                is_right[some] = found == sums[some]
         right: Array = groups[is_right]
         return right
 
-    def _reach(self, groups: Array) -> None:
-        if len(groups) and (needed := int(groups.max()) + 1) > len(self._sums):
+    def _reach(self, needed: int) -> None:
+        if needed > len(self._sums):
             self._sums, self._summed_pages = (
                 spill.joined([column, np.zeros(2 * needed - len(column), column.dtype)])
                 for column in (self._sums, self._summed_pages)

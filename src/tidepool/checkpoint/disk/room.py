@@ -84,7 +84,8 @@ class Room:
         return self._grant(reservation, size, spend)
 
     def _grant(self, reservation: Reservation, size: int, spend: bool) -> None:
-        disk = os.statvfs(self._root) if self._root else None
+        is_covered = reservation.spent + size <= reservation.granted
+        disk = os.statvfs(self._root) if self._root and not is_covered else None
         with self._lock:
             more = reservation.spent + size - reservation.granted
             if more > 0:

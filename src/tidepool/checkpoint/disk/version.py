@@ -216,15 +216,16 @@ class PendingVersion(Lease):
 
     def store(self, new: Packs) -> Array:
         """Appends packs that are verified and have no gaps. Returns the new addresses of their pages."""
-        edges = np.append(packs.offsets(packs.distinct(new.addresses)), len(new.content))
-        shifts, first = np.zeros(len(edges) - 1, np.int64), 0
         with self._lock:
+            if self._free and len(self._free[0]) * PAGE >= len(new.content):
+                return packs.moved(new.addresses, self._append(new.content))
+            edges = np.append(packs.offsets(packs.distinct(new.addresses)), len(new.content))
+            shifts, first = np.zeros(len(edges) - 1, np.int64), 0
             while first < len(shifts):
                 start = int(edges[first])
                 free = self._run_for(int(edges[first + 1]) - start, len(new.content) - start)
                 stop = int(np.searchsorted(edges, start + len(free) * PAGE, "right")) - 1
-                shifts[first:stop] = free.start * PAGE - start
-                self._append(new.content[start : edges[stop]])
+                shifts[first:stop] = self._append(new.content[start : edges[stop]]) - start
                 first = stop
         return packs.moved(new.addresses, shifts[np.searchsorted(edges, packs.offsets(new.addresses))])
 
@@ -263,19 +264,17 @@ class PendingVersion(Lease):
                 free.append(range(free.pop().start, run.stop) if free and free[-1].stop == run.start else run)
         return free[0]
 
-    def _append(self, content: Array) -> None:
-        whole, left = divmod(len(content), PAGE)
-        self.spend(size := (whole + bool(left)) * PAGE)
-        last = np.zeros((int(bool(left)), PAGE), np.uint8)
-        last[:, :left] = content[whole * PAGE :]
+    def _append(self, content: Array) -> int:
+        """To the first free run. Returns its offset."""
+        slots = -(-len(content) // PAGE)
+        self.spend(slots * PAGE)
         free = self._free.popleft()  # and stays out if a write fails, since its group's sum would be wrong
-        for start, pages in ((0, content[: whole * PAGE].reshape(-1, PAGE)), (whole, last)):
-            if len(pages):
-                self.file.write(slots := np.arange(len(pages)) + (free.start + start), pages)
-                if not self.in_memory:
-                    self._heap.read_back.wrote(slots, pages)
-        self._free.appendleft(free[size // PAGE :])
-        self.written_bytes += size
+        self.file.write(free.start, content)
+        if not self.in_memory:
+            self._heap.read_back.wrote(free.start, content)
+        self._free.appendleft(free[slots:])
+        self.written_bytes += slots * PAGE
+        return free.start * PAGE
 
     def _let_go(self) -> None:
         self.heaps.release(self.claim)

@@ -55,7 +55,7 @@ class Arrival:
         self.table.put(rows, table)
         if frame and self.delta is not None:
             self.delta.add(frame)
-        filled = int(self.missing[rows].sum())
+        filled = int(np.count_nonzero(self.missing[rows]))
         self.missing[rows] = False
         self.missing_rows -= filled
 

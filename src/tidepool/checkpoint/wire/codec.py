@@ -4,6 +4,7 @@ from __future__ import annotations
 
 from collections.abc import Iterator
 from contextlib import contextmanager
+from typing import NamedTuple
 
 import zstandard
 from blake3 import blake3
@@ -149,29 +150,42 @@ def wire_bytes(frame: Frame) -> int:
     return len(encode(replace(frame, payload=memoryview(b"")))) + len(frame.payload)
 
 
-def check_frame(frame: Frame, manifest: Manifest, base: Reader | None) -> None:
+class Checked(NamedTuple):
+    """A frame's blocks."""
+
+    rows: Array
+    present: Array  # flags
+    sent: Array
+    table: Table  # so far, where the base has their pages
+
+
+def check_frame(frame: Frame, manifest: Manifest, base: Reader | None) -> Checked:
     """Raises `BadCopy` unless all that the frame refers to exists."""
-    base_rows = len(base.manifest) if base else 0
+    rows = np.array(frame.rows)
     if not (
-        len(frame.rows) == len(frame.sources) == len(frame.sent)
-        and frame.rows == sorted(set(frame.rows))
+        len(rows) == len(frame.sources) == len(frame.sent)
+        and (rows[1:] > rows[:-1]).all()
         and frame.rows[-1] < len(manifest)
-        and max(frame.sources + frame.reference) < base_rows
+        and max(frame.sources + frame.reference) < (len(base.manifest) if base else 0)
     ):
         raise BadCopy("A frame refers to blocks that do not exist.")
-    rows, sources = np.array(frame.rows), np.array(frame.sources)
-    present, sent = manifest.present(rows), to_flags(np.array(frame.sent))
-    inherited = base.table.take(sources).addresses != 0 if base else np.zeros_like(present)
-    if (sent & ~present).any() or (present & ~sent & ~inherited).any():
+    present, sent = manifest.present(rows), to_flags(np.array(frame.sent, "<u2"))
+    if base and max(frame.sources) >= 0:
+        table = base.table.take(np.array(frame.sources))
+        table.addresses[~present] = 0
+        known = sent | (table.addresses != 0)
+    else:
+        table, known = Table(np.zeros(sent.shape, "<u8")), sent
+    if known.tobytes() != present.tobytes():
         raise BadCopy("A frame has other pages than its blocks do.")
+    return Checked(rows, present, sent, table)
 
 
-def store_frame(frame: Frame, manifest: Manifest, base: Reader | None, writer: PendingVersion) -> Table:
-    """Verifies a checked frame, writes its pages as packs, and says where its blocks are."""
-    rows, sources = np.array(frame.rows), np.array(frame.sources)
-    present, sent = manifest.present(rows), to_flags(np.array(frame.sent))
-    table = base.table.take(sources) if base else Table.blank(len(rows))
-    table.addresses[~present] = 0
+def store_frame(
+    frame: Frame, checked: Checked, manifest: Manifest, base: Reader | None, writer: PendingVersion
+) -> None:
+    """Verifies a frame, writes its pages as packs, and completes the table of its blocks."""
+    rows, present, sent, table = checked
 
     def verified(new: Array) -> Array:
         blocks = new
@@ -206,4 +220,3 @@ def store_frame(frame: Frame, manifest: Manifest, base: Reader | None, writer: P
         )
         packed = packs.pack(verified(new), np.repeat(rows, sent.sum(axis=1)))
     table.addresses[sent] = writer.store(packed)
-    return table
