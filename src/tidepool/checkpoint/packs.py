@@ -119,10 +119,12 @@ def pack_held(pool: native.Pool, slots: Array, key: native.Key, prints: Array, r
 def _pack(pages: int | None, held: ctypes.Array[c_void_p] | None, rows: Array) -> Packs | None:
     spans, addresses = rows.astype(np.int64) // SPAN_ROWS, np.empty(len(rows), np.uint64)
     room = np.empty(len(rows) * (PAGE + UNIT), np.uint8)
-    size = _calls().pack(packer(), pages, held, pointer(spans), len(rows), pointer(room), pointer(addresses))
+    cuts = pointer(spans), len(rows), MOST_PAGES
+    size = _calls().pack(packer(), pages, held, *cuts, pointer(room), pointer(addresses))
     if len(rows) and not size:
         return None
-    return Packs(room[:size] if 2 * size > len(room) else room[:size].copy(), addresses)
+    room.resize(size, refcheck=False)
+    return Packs(room, addresses)
 
 
 def packed_bytes(pages: Array) -> int:
@@ -190,7 +192,7 @@ def _without_repeats(values: Array) -> Array:
 @cache
 def _calls() -> ctypes.CDLL:
     calls = native.calls()
-    calls.pack.argtypes = c_void_p, c_void_p, c_void_p, c_void_p, c_size_t, c_void_p, c_void_p
+    calls.pack.argtypes = c_void_p, c_void_p, c_void_p, c_void_p, c_size_t, c_size_t, c_void_p, c_void_p
     calls.list_pages.argtypes = c_void_p, c_size_t, c_void_p
     calls.list_digests.argtypes = c_void_p, c_void_p, c_size_t, c_void_p, c_size_t, c_void_p
     calls.pack.restype = calls.list_pages.restype = calls.list_digests.restype = c_int64

@@ -58,6 +58,11 @@ class SecureSocket:
         """Taken from the socket, of a record that is not whole yet."""
         return self._stop - self._start
 
+    @property
+    def may_have_more(self) -> bool:
+        """The last `take` had no room for more."""
+        return self._stop == len(self._received)
+
     async def shake_hands(self, context: ssl.SSLContext, server_name: str | None) -> Identity | None:
         """With a `server_name` it is TLS's client."""
         self.raw.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)

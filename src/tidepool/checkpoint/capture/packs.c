@@ -230,13 +230,13 @@ static size_t size_in(uint64_t address) { return (address >> 14 & 4095) * UNIT; 
 /* Pages that a runner holds, with the fingerprints that they had in the job. */
 typedef struct { const void *pool, *key; const uint32_t *slots; const Print *prints; } Held;
 
-/* Packs `count` pages, which are either `in` or `held`, and gives their addresses. A pack ends where `spans` changes.
- * Returns the size of all, or 0 if one did not unpack to its pages. */
-size_t pack(Packer *packer, const uint8_t *in, const Held *held, const int64_t *spans, size_t count, uint8_t *out,
-            uint64_t *addresses) {
+/* Packs `count` pages, which are either `in` or `held`, and gives their addresses. A pack ends where `spans` changes,
+ * or at `most` pages. Returns the size of all, or 0 if one did not unpack to its pages. */
+size_t pack(Packer *packer, const uint8_t *in, const Held *held, const int64_t *spans, size_t count, size_t most,
+            uint8_t *out, uint64_t *addresses) {
     size_t at = packer->trusted_pages = 0; /* so that the same pages always give the same packs */
     for (size_t first = 0, run; first < count; first += run) {
-        for (run = 1; run < MOST_PAGES && first + run < count && spans[first + run] == spans[first];) run++;
+        for (run = 1; run < most && first + run < count && spans[first + run] == spans[first];) run++;
         if (held && gather(held->pool, packer, held->slots + first, run, packer->gathered)) return 0;
         const uint8_t *pages = held ? packer->gathered : in + first * PAGE;
         size_t size = pack_run(packer, pages, run, out + at);

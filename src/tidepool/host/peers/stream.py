@@ -23,7 +23,8 @@ from tidepool.tasks import uninterrupted
 
 STALL_SECONDS = 5.0
 PING_SECONDS = 1.0  # a peer that is syncing a large copy has nothing else to say
-_PIECE_BYTES = 8 * CHUNK_BYTES  # paced at a time
+_PIECE_BYTES = 16 * CHUNK_BYTES  # paced at a time
+_WAKING_BYTES = 8 * CHUNK_BYTES  # waking a thread costs as much as decrypting 1 MiB
 _QUEUED_MESSAGES = 2
 _TURN_SECONDS = 0.005
 _HEADER = struct.Struct("<BI")
@@ -177,10 +178,15 @@ class Stream:
             self._pass(self._throttle.down, count := self._line.decrypt_into(buffer))
             if not (buffer := buffer[count:]):
                 return
-            self._wake_for(min(max(len(buffer) - self._line.waiting_bytes, 1), CHUNK_BYTES))
-            self._waiting_since = time.monotonic() if is_timed else 0.0
-            size = self._take()
-            self._waiting_since, self._wire_seconds = 0.0, self.wire_seconds
+            try:
+                size = self._line.take() if self._line.may_have_more else 0
+            except BlockingIOError:
+                size = 0
+            if not size:
+                self._wake_for(min(max(len(buffer) - self._line.waiting_bytes, 1), _WAKING_BYTES))
+                self._waiting_since = time.monotonic() if is_timed else 0.0
+                size = self._take()
+                self._waiting_since, self._wire_seconds = 0.0, self.wire_seconds
             self.frame_bytes += size
 
     def _take(self) -> int:
