@@ -72,7 +72,8 @@ class Sender:
                 self._store.source(self._job, self._checkpoint, self.stop)
             )
         with self._guarding():
-            delta = self._source.delta(have.versions, min(have.frame_rows, MAX_FRAME_ROWS))
+            most_rows = min(have.frame_rows, MAX_FRAME_ROWS) if have.takes_packs else SHORT_FRAME_ROWS
+            delta = self._source.delta(have.versions, most_rows)
         self._offer, self._delta = delta or (codec.offer_of(self._source.manifest), iter(()))
         self._takes_packs = have.takes_packs
         return replace(self._offer, packing=self._source.packing)

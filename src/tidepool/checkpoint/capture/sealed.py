@@ -21,6 +21,7 @@ from tidepool.checkpoint.tables.arrays import BLOCK_PAGES, PAGE, Array, np, to_f
 from tidepool.checkpoint.tables.manifest import Manifest
 from tidepool.checkpoint.wire import codec
 from tidepool.checkpoint.wire.messages import (
+    LONG_FRAME_PAGES,
     MAX_FRAME_ROWS,
     PLAIN_FRAME_PAGES,
     SHORT_FRAME_ROWS,
@@ -33,6 +34,8 @@ from tidepool.model.job import Checkpoint
 
 _SAMPLE_FRAMES = 6
 _SAMPLE_BLOCKS = 64
+# Each frame costs each host about 1 ms of Python. But a relay passes one on only when it is whole.
+_LONG_FRAME_BYTES, _LEAST_LONG_FRAMES = 8 * 2**20, 32
 _ALL = slice(None)
 _GOOD_RATIO = 32  # a frame that shrinks this much is not searched for shifted data
 
@@ -91,16 +94,15 @@ class SealedCapture:
         base = next((each for each in self._ancestors if each.manifest.checkpoint == checkpoint), None)
         if not (base and checkpoint):
             return None
-        work = self._batches(base)
+        work = self._batches(base, are_short=True)
         offer, step = self._offer(base, work), max(len(work) / _SAMPLE_FRAMES, 1)
         sample = [work[int(step * (turn + 0.5))] for turn in range(min(len(work), _SAMPLE_FRAMES))]
         wire_bytes = page_bytes = 0
         for frame in self._frames(base, sample):
             wire_bytes += codec.wire_bytes(frame)
             page_bytes += sum(mask.bit_count() for mask in frame.sent) * PAGE
-            if (
-                len(frame.payload) < sum(map(int.bit_count, frame.sent)) * PAGE
-            ):  # or it is cheap to make again
+            is_dear = len(frame.payload) < sum(map(int.bit_count, frame.sent)) * PAGE  # to make again
+            if is_dear and len(work) <= _LEAST_LONG_FRAMES:
                 self._sampled[checkpoint, frame.rows[0], len(frame.rows)] = frame
         return len(encode(offer)) + wire_bytes * max(offer.disk_bytes, 1) // max(page_bytes, 1)
 
@@ -155,13 +157,18 @@ class SealedCapture:
         sent: Array = to_flags(base.dirty[rows]) & self.manifest.present(rows)
         return sent
 
-    def _batches(self, base: Ancestor, most_rows: int = MAX_FRAME_ROWS) -> list[Array]:
+    def _batches(
+        self, base: Ancestor, most_rows: int = MAX_FRAME_ROWS, are_short: bool = False
+    ) -> list[Array]:
         """Of the rows whose content the base has under no name."""
         if (name := base.manifest.checkpoint) not in self._new_rows:
             rows = np.flatnonzero(base.dirty)
             rows = rows[base.manifest.rows_named(self.manifest.names[rows]) < 0]
             self._new_rows[name] = rows.astype(np.int32), self._sent(base, rows).sum(axis=1, dtype=np.int32)
-        return list(pack_batches(*self._new_rows[name], PLAIN_FRAME_PAGES, most_rows))
+        rows, counts = self._new_rows[name]
+        pages = min(int(counts.sum()) // _LEAST_LONG_FRAMES, int(_LONG_FRAME_BYTES / PAGE / self.packing))
+        pages = 0 if base.holding or are_short else min(pages, LONG_FRAME_PAGES)  # an XOR is unpacked whole
+        return list(pack_batches(rows, counts, max(pages, PLAIN_FRAME_PAGES), most_rows))
 
     def _page_bytes(self, base: Ancestor, work: list[Array]) -> int:
         return int(self._sent(base, np.concatenate(work)).sum()) * PAGE if work else 0
@@ -176,30 +183,32 @@ class SealedCapture:
     def _frames(self, base: Ancestor, work: list[Array]) -> Iterator[Frame]:
         shifts = ShiftFinder(base.imprint, self.key, partial(self._read_base, base)) if base.imprint else None
         for rows in work:
-            sampled = self._sampled.get((base.manifest.checkpoint, int(rows[0]), len(rows)))
-            yield sampled or self._best_frame(base, rows, shifts)
+            if sampled := self._sampled.get((base.manifest.checkpoint, int(rows[0]), len(rows))):
+                yield sampled
+            else:
+                yield from self._best_frames(base, rows, shifts)
 
-    def _best_frame(self, base: Ancestor, rows: Array, shifts: ShiftFinder | None) -> Frame:
+    def _best_frames(self, base: Ancestor, rows: Array, shifts: ShiftFinder | None) -> Iterator[Frame]:
         """No one encoding suits all state. See journal/packed-frames.md."""
         present, sources = self.manifest.present(rows), base.sources[rows]
         sent = to_flags(base.dirty[rows]) & present
         read, count = partial(self._read, self.imprint, self.holding, rows, sent), int(np.count_nonzero(sent))
         is_all_new = to_masks(sent) == to_masks(present)
+        # Data that has moved changes every page in its way, which scattered writes seldom do.
+        may_have_moved = 4 * np.count_nonzero(sent[is_all_new]) >= count > 0
+        shifts = shifts if shifts and may_have_moved and shifts.may_pay(read, count) else None
+        if shifts and count > PLAIN_FRAME_PAGES:  # a patch's dictionary would not reach
+            for some in pack_batches(rows, sent.sum(axis=1), PLAIN_FRAME_PAGES, MAX_FRAME_ROWS):
+                yield from self._best_frames(base, some, shifts)
+            return
         former = self._former_pages(base, sources, sent)
         if not (frame := None if former is None else xor_frame(rows, sources, sent, read(), former)):
             kept = [-1] * len(rows) if is_all_new.all() else sources.tolist()
             frame = self._packed(rows, kept, sent, base.manifest.checkpoint)
-        # Data that has moved changes every page in its way, which scattered writes seldom do.
-        may_have_moved = 4 * np.count_nonzero(sent[is_all_new]) >= count
-        is_large = len(frame.payload) * _GOOD_RATIO > count * PAGE > 0
-        if (
-            shifts
-            and may_have_moved
-            and is_large
-            and (patch := shifts.patch(read, count, sources, len(frame.payload)))
-        ):
-            return Frame(frame.rows, sources.tolist(), frame.sent, Encoding.PATCH, *patch)
-        return frame
+        is_large = len(frame.payload) * _GOOD_RATIO > count * PAGE
+        if shifts and is_large and (patch := shifts.patch(read(), sources, len(frame.payload))):
+            frame = Frame(frame.rows, sources.tolist(), frame.sent, Encoding.PATCH, *patch)
+        yield frame
 
     def _former_pages(self, base: Ancestor, sources: Array, sent: Array) -> Array | None:
         """The sent pages as they were, if all are known."""

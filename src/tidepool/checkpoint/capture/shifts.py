@@ -18,7 +18,7 @@ from tidepool.checkpoint.capture.imprint import Imprint
 from tidepool.checkpoint.capture.native import address
 from tidepool.checkpoint.tables.arrays import BLOCK_PAGES, PAGE, Array, np
 from tidepool.checkpoint.wire import codec
-from tidepool.checkpoint.wire.messages import MAX_REFERENCE_ROWS
+from tidepool.checkpoint.wire.messages import MAX_REFERENCE_ROWS, PLAIN_FRAME_PAGES
 
 _PROBE_PAGES = BLOCK_PAGES + 1  # any moved stretch of this length has an anchor in it
 _PATIENCE = 8  # after so many frames in a row with no hit, only one in so many is probed
@@ -45,22 +45,24 @@ class ShiftFinder:
         self._base, self._key, self._read = base, key, read
         self._misses = self._missed_bytes = self._resting = self._rest = 0
 
-    def patch(
-        self, read: Callable[[slice], Array], count: int, sources: Array, usual_bytes: int
-    ) -> Patch | None:
-        """If it is worth a base. `read` gives some of the `count` pages."""
-        manifest = self._base.manifest
-        if self._resting:
-            self._resting -= 1
-            return None
+    def may_pay(self, read: Callable[[slice], Array], count: int) -> bool:
+        """Whether to search a frame. `read` gives some of its `count` pages."""
+        if self._resting > 0:
+            self._resting -= max(count // PLAIN_FRAME_PAGES, 1)
+            return False
         self._misses += 1
         if self._misses > _PATIENCE and self._misses % _PATIENCE:
-            return None
+            return False
         if self._misses > _PATIENCE or self._missed_bytes + count * PAGE > _SEARCHED_BYTES:
             middle = max(count - _PROBE_PAGES, 0) // 2
             if not self._hits(read(slice(middle, middle + _PROBE_PAGES)).reshape(-1)):
-                return None
-        content = read(slice(count)).reshape(-1)
+                return False
+            self._misses = 0
+        return True
+
+    def patch(self, pages: Array, sources: Array, usual_bytes: int) -> Patch | None:
+        """If it is worth a base."""
+        content, manifest = pages.reshape(-1), self._base.manifest
         self._missed_bytes += len(content)
         if not (hits := self._hits(content)):
             return None

@@ -17,7 +17,7 @@ from tidepool.checkpoint.wire import messages
 from tidepool.checkpoint.wire.messages import End, Frame
 
 _LENGTHS = struct.Struct("<II")
-_MAX_HEAD_BYTES = 16 * 1024
+_MAX_HEAD_BYTES = 32 * 1024
 _NOTHING = memoryview(b"")
 
 
@@ -48,7 +48,7 @@ def read_frames(bulk: Bulk, take: Callable[[Frame], bool]) -> None:
     while True:
         bulk.read_into(lengths := memoryview(bytearray(_LENGTHS.size)))
         head_bytes, payload_bytes = _LENGTHS.unpack(lengths)
-        if head_bytes > _MAX_HEAD_BYTES or payload_bytes > messages.MAX_FRAME_BYTES:
+        if head_bytes > _MAX_HEAD_BYTES or payload_bytes > messages.MAX_PAYLOAD_BYTES:
             raise BadCopy("The other end sent too long a message.")
         bulk.read_into(head := memoryview(bytearray(head_bytes)))
         if isinstance(message := messages.decode(head), End):

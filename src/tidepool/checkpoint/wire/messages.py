@@ -22,9 +22,11 @@ from tidepool.model.job import Checkpoint
 MAX_HAVE = 8
 MAX_FRAME_ROWS = 816  # of a delta, whose blocks may each have one changed page
 SHORT_FRAME_ROWS = 64  # of any other
-PLAIN_FRAME_PAGES = 816  # so that such a frame just fits in one message of the pipe
+PLAIN_FRAME_PAGES = 816
+LONG_FRAME_PAGES = 4096  # of packs, in a large delta
 MAX_REFERENCE_ROWS = 96
-MAX_FRAME_BYTES = 5 * 2**20  # and of every other message but an offer
+MAX_PAYLOAD_BYTES = 20 * 2**20  # packs that are read again may bring dead pages
+MAX_FRAME_BYTES = 5 * 2**20  # of any other message but an offer
 MAX_OFFER_BYTES = MAX_MANIFEST_BYTES + 2**20
 
 _Row: TypeAlias = Annotated[int, Meta(ge=0, lt=MAX_BLOCKS)]
