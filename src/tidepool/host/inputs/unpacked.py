@@ -11,6 +11,9 @@ from pathlib import Path
 from blake3 import blake3
 from msgspec.structs import replace
 
+from tidepool.checkpoint.capture import native
+from tidepool.checkpoint.capture.native import address
+from tidepool.checkpoint.tables.arrays import np
 from tidepool.checkpoint.tree import remove_tree
 from tidepool.drivers.sandbox.bubblewrap import give_to_jobs
 from tidepool.files import tree
@@ -50,12 +53,15 @@ class Unpacked:
         if twin:
             share_blocks(twin, folder, (entry.path for entry in entries if entry.kind is Kind.FILE))
         give_to_jobs(folder)
+        self._paths = b"".join(path + b"\0" for path in (b"", *(entry.path for entry in entries)))
         self._stamps, self._known = self._stamps_now(), KnownFiles()
+        self._right_shape = b""  # the last that was found to be as the index says
         folders = (entry.path for entry in entries if entry.kind is Kind.DIRECTORY)
         files = [entry.path for entry in entries if entry.kind in _FILES]
         is_large = bundle.size > LARGE_BYTES or len(files) > MANY_FILES
         self._opened = OpenedFiles(folder, folders, files) if is_large else None
-        self._ever_used: set[bytes] = set()
+        self._always_used = set() if is_large else set(files)
+        self._ever_used: dict[bytes, Entry | None] = {}
         self._unchecked: set[bytes] = set()
         self._uncompared: set[bytes] = set()
         self._others_reads = others_reads(folder)
@@ -72,7 +78,7 @@ class Unpacked:
             return
         began = time.monotonic()
         if not is_in_use:  # the next job is likely to want the same files, and is spared a false start
-            self._unchecked |= self._ever_used
+            self._unchecked.update(self._ever_used)
         if self._is_intact():
             self._read_at = began
         else:
@@ -86,8 +92,8 @@ class Unpacked:
         if reads and reads == self._others_reads:
             return
         try:
-            self._note_use(entries := self._entries())
-            files = _files_named(self._uncompared, entries)
+            self._note_use()
+            files = self._files_at(self._uncompared)
             self._unchecked |= self._uncompared  # the disk is right only if the cache is
             self._uncompared = set()
             with ThreadPoolExecutor(READERS) as readers:
@@ -100,10 +106,16 @@ class Unpacked:
     def _entries(self) -> list[Entry]:
         return list(map(_readable, read_index(self._bundle, self._source)))
 
-    def _note_use(self, entries: list[Entry]) -> None:
-        used = self._opened.take(self.pids) if self._opened else {entry.path for entry in entries}
-        for paths in self._ever_used, self._unchecked, self._uncompared:
-            paths.update(used)
+    def _note_use(self) -> None:
+        used = self._opened.take(self.pids) if self._opened else self._always_used
+        self._unchecked |= used
+        self._uncompared |= used
+        if new := used - self._ever_used.keys():
+            found = {each.path: each for each in _files_named(new, self._entries())}
+            self._ever_used |= {path: found.get(path) for path in new}
+
+    def _files_at(self, paths: set[bytes]) -> list[Entry]:
+        return [entry for path in sorted(paths) if (entry := self._ever_used[path])]
 
     def _open(self, cursor: Cursor, entry: Entry) -> AbstractContextManager[int]:
         place = Place(self.folder, entry.path)
@@ -120,44 +132,62 @@ class Unpacked:
     def _are_as_on_disk(self, files: list[Entry]) -> bool:
         return self._all_pass(files, lambda file, entry: is_cached_as_on_disk(file, entry.extents))
 
-    def _has_right_content(self, entries: list[Entry]) -> bool:
-        self._note_use(entries)
-        files, self._unchecked = _files_named(self._unchecked, entries), set()
-        regular = {each.path for each in entries if each.kind is Kind.FILE}
+    def _stamps_now(self) -> bytes:
+        """No program can change a file or a folder and keep its change time."""
+        starts = np.flatnonzero(np.frombuffer(b"\0" + self._paths[:-1], np.uint8) == 0).astype(np.uint32)
+        found = np.zeros(len(starts), native.STATUS)
+        with suppress(OSError), Cursor(self.folder) as top:
+            folders = np.full(len(starts), top.descriptor, np.int32)
+            native.calls().look(address(folders), self._paths, address(starts), len(found), address(found))
+        return blake3(b"".join(found[field].tobytes() for field in ("inode", "mode", "changed"))).digest()
+
+    def _is_intact(self) -> bool:
+        try:
+            if (shape := _shape_of(self.folder)) != self._right_shape:
+                if not self._has_right_shape():
+                    return False
+                self._right_shape = shape
+            self._note_use()
+            files, self._unchecked = self._files_at(self._unchecked), set()
+            return self._all_pass(files, self._known.is_right)
+        except (TidepoolError, OSError):
+            return False
+
+    def _has_right_shape(self) -> bool:
+        entries = self._entries()
+        with Cursor() as cursor:
+            found = {each.place.path: each.status for each in tree.walk(cursor, self.folder, fifos=True)}
+        owner, regular = self.folder.stat().st_uid, {each.path for each in entries if each.kind is Kind.FILE}
         others = [
             each
             for each in entries
             if (each.target if each.kind is Kind.HARD_LINK else each.path) not in regular
         ]
-        in_place = survey(others, self.folder, overwrite=True)
-        return all(entry.path in in_place for entry in others) and self._all_pass(files, self._known.is_right)
+        return (
+            found.keys() == {entry.path for entry in entries}
+            and all(_has_rights(found[entry.path], entry, owner) for entry in entries)
+            and survey(others, self.folder, overwrite=True) >= {entry.path for entry in others}
+        )
 
-    def _stamps_now(self) -> bytes:
-        """No program can change a file and keep its change time."""
 
-        def stamp(path: bytes, status: os.stat_result) -> bytes:
-            return b"%s\0%d %d %d\0" % (path, status.st_ino, status.st_mode, status.st_ctime_ns)
-
-        hasher = blake3()
-        with suppress(TidepoolError, OSError), Cursor() as cursor:
-            hasher.update(stamp(b"", self.folder.stat()))
-            for place, status in tree.walk(cursor, self.folder, fifos=True):
-                hasher.update(stamp(place.path, status))
-        return hasher.digest()
-
-    def _is_intact(self) -> bool:
-        try:
-            entries = self._entries()
-            with Cursor() as cursor:
-                found = {each.place.path: each.status for each in tree.walk(cursor, self.folder, fifos=True)}
-            owner = self.folder.stat().st_uid
-            return (
-                found.keys() == {entry.path for entry in entries}
-                and all(_has_rights(found[entry.path], entry, owner) for entry in entries)
-                and self._has_right_content(entries)
-            )
-        except (TidepoolError, OSError):
-            return False
+def _shape_of(folder: Path) -> bytes:
+    """A hash of all that `_has_right_shape` looks at, in a tenth of its time."""
+    hasher, waiting = blake3(b"%d" % folder.stat().st_uid), [b"."]
+    with Cursor(folder) as top:
+        while waiting:
+            parent, found = waiting.pop(), []
+            directory = os.open(parent, os.O_RDONLY | os.O_DIRECTORY | os.O_NOFOLLOW, dir_fd=top.descriptor)
+            try:
+                for name in os.listdir(directory):
+                    status = os.lstat(name, dir_fd=directory)
+                    target = stat.S_ISLNK(status.st_mode) and os.readlink(name, dir_fd=directory)
+                    found.append((name, status.st_mode, status.st_uid, target))
+                    if stat.S_ISDIR(status.st_mode):
+                        waiting.append(os.path.normpath(parent + b"/" + os.fsencode(name)))
+            finally:
+                os.close(directory)
+            hasher.update(ascii(found).encode())
+    return hasher.digest()
 
 
 def disk_for(bundle: Bundle, source: BlobSource) -> int:
