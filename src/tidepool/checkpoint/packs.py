@@ -104,27 +104,30 @@ class Packs(NamedTuple):
 def pack(pages: Array, rows: Array) -> Packs:
     """`rows` has each page's row. What it returns has been unpacked again, and compared with `pages`."""
     assert pages.nbytes == len(rows) * PAGE
-    if not (packs := _pack(pointer(pages), None, rows)):
+    if not (packs := _pack(pointer(pages), None, rows, room := np.empty(room_for(len(rows)), np.uint8))):
         raise OSError(errno.EIO, "Pages did not unpack to what was packed. The host's memory may be faulty")
-    return packs
+    return packs if 2 * len(packs.content) > len(room) else packs._replace(content=packs.content.copy())
 
 
-def pack_held(pool: native.Pool, slots: Array, key: native.Key, prints: Array, rows: Array) -> Packs | None:
+def pack_held(
+    pool: native.Pool, slots: Array, key: native.Key, prints: Array, rows: Array, room: Array
+) -> Packs | None:
     """Likewise, straight from a runner's slots. None unless the packs unpack to pages with those `prints`."""
     assert slots.dtype == np.uint32 and len(slots) == len(prints) == len(rows)
     held = (c_void_p * 4)(ctypes.addressof(pool), key.address, pointer(slots), pointer(prints))
-    return _pack(None, held, rows)
+    return _pack(None, held, rows, room)
 
 
-def _pack(pages: int | None, held: ctypes.Array[c_void_p] | None, rows: Array) -> Packs | None:
+def room_for(pages: int) -> int:
+    return pages * (PAGE + UNIT)
+
+
+def _pack(pages: int | None, held: ctypes.Array[c_void_p] | None, rows: Array, room: Array) -> Packs | None:
+    assert len(room) >= room_for(len(rows))
     spans, addresses = rows.astype(np.int64) // SPAN_ROWS, np.empty(len(rows), np.uint64)
-    room = np.empty(len(rows) * (PAGE + UNIT), np.uint8)
     cuts = pointer(spans), len(rows), MOST_PAGES
     size = _calls().pack(packer(), pages, held, *cuts, pointer(room), pointer(addresses))
-    if len(rows) and not size:
-        return None
-    room.resize(size, refcheck=False)
-    return Packs(room, addresses)
+    return Packs(room[:size], addresses) if size or not len(rows) else None
 
 
 def packed_bytes(pages: Array) -> int:

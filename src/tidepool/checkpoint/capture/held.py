@@ -191,10 +191,12 @@ class HeldPages:
         native.check(error)
         return pages
 
-    def pack(self, slots: Array, key: native.Key, prints: Array, rows: Array) -> packs.Packs | None:
+    def pack(
+        self, slots: Array, key: native.Key, prints: Array, rows: Array, room: Array
+    ) -> packs.Packs | None:
         """None if the pages are not all in their slots, with those fingerprints. `read` can then tell why."""
         is_in_place = not (len(self._moved) or self._is_revoked)
-        return packs.pack_held(self.pool, slots, key, prints, rows) if is_in_place else None
+        return packs.pack_held(self.pool, slots, key, prints, rows, room) if is_in_place else None
 
     def used_bytes(self) -> int:
         """The memory and disk that would be left if all that is free were given back."""

@@ -20,6 +20,7 @@ from tidepool.checkpoint.errors import NoBase
 from tidepool.checkpoint.tables.arrays import BLOCK_PAGES, PAGE, Array, np, to_flags, to_masks
 from tidepool.checkpoint.tables.manifest import Manifest
 from tidepool.checkpoint.wire import codec
+from tidepool.checkpoint.wire.buffers import Buffers
 from tidepool.checkpoint.wire.messages import (
     LONG_FRAME_PAGES,
     MAX_FRAME_ROWS,
@@ -103,7 +104,9 @@ class SealedCapture:
             page_bytes += sum(mask.bit_count() for mask in frame.sent) * PAGE
             is_dear = len(frame.payload) < sum(map(int.bit_count, frame.sent)) * PAGE  # to make again
             if is_dear and len(work) <= _LEAST_LONG_FRAMES:
-                self._sampled[checkpoint, frame.rows[0], len(frame.rows)] = frame
+                self._sampled[checkpoint, frame.rows[0], len(frame.rows)] = replace(
+                    frame, payload=memoryview(bytes(frame.payload))
+                )
         return len(encode(offer)) + wire_bytes * max(offer.disk_bytes, 1) // max(page_bytes, 1)
 
     def size(self, packing: float) -> tuple[int, float]:
@@ -139,13 +142,17 @@ class SealedCapture:
         return verified(self.held, self.key, read, prints)
 
     def _whole(self, rows: Array) -> Iterator[Frame]:
+        buffers = Buffers()
         for some in pack_batches(rows, self.manifest.page_counts[rows], PLAIN_FRAME_PAGES, SHORT_FRAME_ROWS):
-            yield self._packed(some, [-1] * len(some), self.manifest.present(some), None)
+            yield self._packed(some, [-1] * len(some), self.manifest.present(some), None, buffers)
 
-    def _packed(self, rows: Array, sources: list[int], sent: Array, base: Checkpoint | None) -> Frame:
+    def _packed(
+        self, rows: Array, sources: list[int], sent: Array, base: Checkpoint | None, buffers: Buffers
+    ) -> Frame:
         of_pages = rows[sent.nonzero()[0]]
         slots, prints = self.holding.slots[rows][sent], self.imprint.prints_of(rows, sent)
-        packed = self.held.pack(slots, self.key, prints, of_pages) or packs.pack(
+        room = buffers.take(packs.room_for(len(slots)))
+        packed = self.held.pack(slots, self.key, prints, of_pages, room) or packs.pack(
             self._read(self.imprint, self.holding, rows, sent), of_pages
         )
         frame = Frame(
@@ -182,13 +189,16 @@ class SealedCapture:
 
     def _frames(self, base: Ancestor, work: list[Array]) -> Iterator[Frame]:
         shifts = ShiftFinder(base.imprint, self.key, partial(self._read_base, base)) if base.imprint else None
+        buffers = Buffers()
         for rows in work:
             if sampled := self._sampled.get((base.manifest.checkpoint, int(rows[0]), len(rows))):
                 yield sampled
             else:
-                yield from self._best_frames(base, rows, shifts)
+                yield from self._best_frames(base, rows, shifts, buffers)
 
-    def _best_frames(self, base: Ancestor, rows: Array, shifts: ShiftFinder | None) -> Iterator[Frame]:
+    def _best_frames(
+        self, base: Ancestor, rows: Array, shifts: ShiftFinder | None, buffers: Buffers
+    ) -> Iterator[Frame]:
         """No one encoding suits all state. See journal/packed-frames.md."""
         present, sources = self.manifest.present(rows), base.sources[rows]
         sent = to_flags(base.dirty[rows]) & present
@@ -199,12 +209,12 @@ class SealedCapture:
         shifts = shifts if shifts and may_have_moved and shifts.may_pay(read, count) else None
         if shifts and count > PLAIN_FRAME_PAGES:  # a patch's dictionary would not reach
             for some in pack_batches(rows, sent.sum(axis=1), PLAIN_FRAME_PAGES, MAX_FRAME_ROWS):
-                yield from self._best_frames(base, some, shifts)
+                yield from self._best_frames(base, some, shifts, buffers)
             return
         former = self._former_pages(base, sources, sent)
         if not (frame := None if former is None else xor_frame(rows, sources, sent, read(), former)):
             kept = [-1] * len(rows) if is_all_new.all() else sources.tolist()
-            frame = self._packed(rows, kept, sent, base.manifest.checkpoint)
+            frame = self._packed(rows, kept, sent, base.manifest.checkpoint, buffers)
         is_large = len(frame.payload) * _GOOD_RATIO > count * PAGE
         if shifts and is_large and (patch := shifts.patch(read(), sources, len(frame.payload))):
             frame = Frame(frame.rows, sources.tolist(), frame.sent, Encoding.PATCH, *patch)

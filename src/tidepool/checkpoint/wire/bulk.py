@@ -10,10 +10,9 @@ from typing import Protocol
 
 from msgspec.structs import replace
 
-from tidepool.checkpoint.disk.pages import aligned_pages
 from tidepool.checkpoint.errors import BadCopy
-from tidepool.checkpoint.tables.arrays import PAGE
 from tidepool.checkpoint.wire import messages
+from tidepool.checkpoint.wire.buffers import Buffers
 from tidepool.checkpoint.wire.messages import End, Frame
 
 _LENGTHS = struct.Struct("<II")
@@ -45,6 +44,7 @@ def write_frames(bulk: Bulk, frames: Iterator[Frame]) -> int:
 
 def read_frames(bulk: Bulk, take: Callable[[Frame], bool]) -> None:
     """Until `End`, or until `take` has enough. Payloads begin on a page, as writes past the cache need."""
+    buffers = Buffers()
     while True:
         bulk.read_into(lengths := memoryview(bytearray(_LENGTHS.size)))
         head_bytes, payload_bytes = _LENGTHS.unpack(lengths)
@@ -55,6 +55,6 @@ def read_frames(bulk: Bulk, take: Callable[[Frame], bool]) -> None:
             return
         if not isinstance(message, Frame):
             raise BadCopy(f"The other end sent {type(message).__name__} in place of Frame.")
-        bulk.read_into(payload := aligned_pages(-(-payload_bytes // PAGE)).reshape(-1).data[:payload_bytes])
+        bulk.read_into(payload := buffers.take(payload_bytes).data)
         if take(replace(message, payload=payload)):
             return

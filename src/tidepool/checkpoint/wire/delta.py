@@ -10,7 +10,7 @@ import msgspec
 
 from tidepool.checkpoint.wire.messages import Encoding, Frame, Offer, Outline
 
-KEPT_BYTES = 32 * 2**20  # of payloads; the oldest go first
+KEPT_BYTES = 24 * 2**20  # of payloads; the oldest go first
 
 _decode = msgspec.msgpack.Decoder(Outline).decode
 
