@@ -157,14 +157,14 @@ static const uint8_t *decode(Packer *packer, Head head, const uint8_t *in, uint8
     return out;
 }
 
-/* Tries each codec on the middle of a run. A dearer one must save a twentieth more than the best before it. */
+/* Tries each codec on the middle of a run. One must save a tenth, and a dearer one a twentieth more. */
 static int choose(Packer *packer, const uint8_t *in, size_t count, uint8_t *scratch, double *share) {
     size_t size = (count < TRIAL_PAGES ? count : TRIAL_PAGES) * PAGE, least = size;
     const uint8_t *sample = in + (count - size / PAGE) / 2 * PAGE;
     int best = RAW;
     for (const int *codec = (const int[]){DIFFERENCES, PLANES, ZSTD, RAW}; *codec != RAW; codec++) {
         size_t packed = encode(packer, *codec, sample, size, scratch);
-        if (20 * packed < 19 * least) best = *codec, least = packed;
+        if (10 * packed < 9 * size && 20 * packed < 19 * least) best = *codec, least = packed;
     }
     *share = (double)least / size;
     return best;
@@ -281,13 +281,13 @@ int64_t list_digests(const void *key, const uint8_t *in, size_t in_size, const u
     return found;
 }
 
-/* Adds some bytes of a copy's file, from `slot` on, to the sums of their groups. See read_back.py. */
-void add_to_sums(const void *key, const uint8_t *in, size_t size, size_t slot, uint64_t *sums, uint8_t *counts) {
+/* Adds the bytes that lie in some slots of a copy's file to the sums of their groups. See read_back.py. */
+void add_to_sums(const void *key, const uint8_t *in, size_t size, const int64_t *slots, uint64_t *sums, uint8_t *counts) {
     enum { GROUP = 16 };
-    for (size_t at = 0; at < size; at += PAGE, slot++) {
+    for (size_t at = 0; at < size; at += PAGE, slots++) {
         Print print = {{0}};
         fingerprint_bytes(key, in + at, size - at < PAGE ? size - at : PAGE, &print);
-        size_t group = slot / GROUP, place = slot % GROUP;
+        size_t group = *slots / GROUP, place = *slots % GROUP;
         sums[group] = (place ? sums[group] : 0) + print.half[0] * (2 * place + 1);
         counts[group] = place + 1;
     }

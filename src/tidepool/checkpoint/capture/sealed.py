@@ -188,7 +188,8 @@ class SealedCapture:
         return self._offers[name]
 
     def _frames(self, base: Ancestor, work: list[Array]) -> Iterator[Frame]:
-        shifts = ShiftFinder(base.imprint, self.key, partial(self._read_base, base)) if base.imprint else None
+        read_base = partial(self._read_base, base) if base.holding else None
+        shifts = ShiftFinder(base.imprint, self.key, read_base) if base.imprint else None
         buffers = Buffers()
         for rows in work:
             if sampled := self._sampled.get((base.manifest.checkpoint, int(rows[0]), len(rows))):

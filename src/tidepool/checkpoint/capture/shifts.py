@@ -40,8 +40,10 @@ def _patch(content: Array, dictionary: Array) -> bytes:
 
 
 class ShiftFinder:
-    def __init__(self, base: Imprint, key: native.Key, read: Callable[[Array, Array], Array | None]) -> None:
-        """`read` gives the flagged pages of some of the base's rows, if they are held."""
+    def __init__(
+        self, base: Imprint, key: native.Key, read: Callable[[Array, Array], Array | None] | None
+    ) -> None:
+        """`read` gives the flagged pages of some of the base's rows, if those are held."""
         self._base, self._key, self._read = base, key, read
         self._misses = self._missed_bytes = self._resting = self._rest = 0
 
@@ -55,7 +57,8 @@ class ShiftFinder:
             return False
         if self._misses > _PATIENCE or self._missed_bytes + count * PAGE > _SEARCHED_BYTES:
             middle = max(count - _PROBE_PAGES, 0) // 2
-            if not self._hits(read(slice(middle, middle + _PROBE_PAGES)).reshape(-1)):
+            hits = self._hits(probe := read(slice(middle, middle + _PROBE_PAGES)).reshape(-1))
+            if not (hits if self._read else self._known_pages(probe, hits)):
                 return False
             self._misses = 0
         return True
@@ -70,7 +73,7 @@ class ShiftFinder:
         rows = np.array(
             sorted([row for row in dict.fromkeys(near) if 0 <= row < len(manifest)][:MAX_REFERENCE_ROWS])
         )
-        held = self._read(rows, manifest.present(rows))
+        held = self._read(rows, manifest.present(rows)) if self._read else None
         if held is None:
             rows, patch = self._patch_by_fingerprints(content, hits)
         else:
@@ -81,10 +84,11 @@ class ShiftFinder:
         self._resting, self._rest = self._rest, min(max(2 * self._rest, _LEAST_REST), _MOST_REST)
         return None
 
-    def _patch_by_fingerprints(self, content: Array, hits: dict[int, int]) -> tuple[Array, bytes]:
+    def _known_pages(self, content: Array, hits: dict[int, int]) -> dict[int, tuple[Array, Array]]:
+        """For some of the base's rows: which of its pages lie around the hits, and their content."""
         manifest = self._base.manifest
         places = {row - 1: at - int(manifest.page_counts[row - 1]) * PAGE for row, at in hits.items() if row}
-        known: dict[int, tuple[Array, Array]] = {}  # for a row: which of its pages, and their content
+        known: dict[int, tuple[Array, Array]] = {}
         for row, at in (places | hits).items():
             prints = self._base.prints_of(one := np.array([row]), manifest.present(one))
             first, stop = max(-(at // PAGE), 0), min((len(content) - at) // PAGE, len(prints))
@@ -93,6 +97,10 @@ class ShiftFinder:
                 same = (self._key.fingerprints(window) == prints[first:stop]).all(axis=1)
                 if same.any():
                     known[row] = np.flatnonzero(same) + first, window if same.all() else window[same]
+        return known
+
+    def _patch_by_fingerprints(self, content: Array, hits: dict[int, int]) -> tuple[Array, bytes]:
+        manifest, known = self._base.manifest, self._known_pages(content, hits)
         rows = np.array(sorted(known), np.int64)
         if not known:
             return rows, b""

@@ -15,7 +15,7 @@ from tidepool.checkpoint.capture.native import Key, address
 from tidepool.checkpoint.disk.pages import PageFile, aligned_pages
 from tidepool.checkpoint.errors import BadCopy
 from tidepool.checkpoint.tables import spill
-from tidepool.checkpoint.tables.arrays import BLOCK, BLOCK_PAGES, PAGE, Array, block_pages, np
+from tidepool.checkpoint.tables.arrays import BLOCK_PAGES, PAGE, Array, block_pages, np
 
 _READ_GROUPS = 128  # at a time, into huge pages
 
@@ -25,11 +25,11 @@ def _key() -> Key:
     return Key()
 
 
-def _add_to(sums: Array, counts: Array, slot: int, content: Array) -> None:
+def _add_to(sums: Array, counts: Array, slots: Array, content: Array) -> None:
     """A sum adds up its pages' fingerprints, weighted by their places. `counts` says of how many it is."""
-    assert slot * PAGE + content.nbytes <= len(sums) * BLOCK
+    assert content.nbytes <= len(slots) * PAGE and slots[-1] < len(sums) * BLOCK_PAGES
     native.calls().add_to_sums(
-        _key().address, address(content), content.nbytes, slot, address(sums), address(counts)
+        _key().address, address(content), content.nbytes, address(slots), address(sums), address(counts)
     )
 
 
@@ -43,9 +43,10 @@ class ReadBack:
 
     def wrote(self, slot: int, content: Array) -> None:
         """With zeros up to a whole slot. A group is written from its start on, in any number of steps."""
+        stop = slot - -content.nbytes // PAGE
         with self._lock:
-            self._reach(-(-(slot * PAGE + content.nbytes) // BLOCK))
-            _add_to(self._sums, self._summed_pages, slot, content)
+            self._reach(-(-stop // BLOCK_PAGES))
+            _add_to(self._sums, self._summed_pages, np.arange(slot, stop), content)
 
     def forget_sums(self, groups: Array) -> None:
         with self._lock:
@@ -63,13 +64,11 @@ class ReadBack:
         is_right, buffer = np.zeros(len(groups), bool), aligned_pages(_READ_GROUPS * BLOCK_PAGES)
         for start in range(0, len(groups), _READ_GROUPS):
             some = slice(start, start + _READ_GROUPS)
-            slots = block_pages(groups[some])
-            slots[np.arange(BLOCK_PAGES) >= counts[some, None]] = (
-                0  # which gives zeros, and those add nothing
-            )
+            slots, summed = block_pages(groups[some]), np.arange(BLOCK_PAGES) < counts[some, None]
             found = np.empty(len(slots), np.uint64)
             with suppress(BadCopy):
-                _add_to(found, np.empty(len(slots), np.uint8), 0, disk.read(slots.reshape(-1), buffer))
+                pages = disk.read(slots[summed], buffer)
+                _add_to(found, np.empty(len(slots), np.uint8), np.flatnonzero(summed), pages)
                 is_right[some] = found == sums[some]
         right: Array = groups[is_right]
         return right

@@ -217,8 +217,8 @@ class PendingVersion(Lease):
     def store(self, new: Packs) -> Array:
         """Appends packs that are verified and have no gaps. Returns the new addresses of their pages."""
         with self._lock:
-            if self._free and len(self._free[0]) * PAGE >= len(new.content):
-                return packs.moved(new.addresses, self._append(new.content))
+            if len(new.content) and self._free and len(self._free[0]) * PAGE >= len(new.content):
+                return packs.moved(new.addresses, np.array([self._append(new.content)]))
             edges = np.append(packs.offsets(packs.distinct(new.addresses)), len(new.content))
             shifts, first = np.zeros(len(edges) - 1, np.int64), 0
             while first < len(shifts):
