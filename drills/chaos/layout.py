@@ -48,6 +48,7 @@ class Desktop:
     slot_memory: int = SLOT.memory
     limits: ProcessLimits | None = None
     jobs_a_core: int = 0  # as a host of 0.5.1
+    sees_signals: bool = False
 
     @property
     def offer(self) -> Offer:

@@ -45,14 +45,15 @@ class Machine(Hardware):
         self.disk.lose_power(self._world.random)
 
     def shut_down(self) -> None:
-        """The jobs get SIGTERM a moment before the agent does, and may exit with any code."""
+        """The jobs get SIGTERM a moment before the agent does, and may seem to exit with any code."""
         agent, random = self.agent, self._world.random
         if agent is None or not agent.process.is_running:
             return self.kill()
         self._befall("its host shut down")
+        seen, unseen = (Outcome(Cause.LOST),), (Outcome(Cause.EXITED, 0), Outcome(Cause.EXITED, 1))
         for worker in agent.workers.values():
             worker.signal(
-                random.choice((Outcome(Cause.EXITED, 0), Outcome(Cause.EXITED, 1), Outcome(Cause.KILLED)))
+                random.choice((*(seen if self.desktop.sees_signals else unseen), Outcome(Cause.KILLED)))
             )
         self._world.clock.after(random.uniform(0, 0.2), self._stop, agent)
         return None

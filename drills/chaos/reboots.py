@@ -22,7 +22,8 @@ def with_erased_labs(layout: Layout, random: Random) -> Layout:
         )
         for plan in layout.plans
     )
-    return replace(layout, plans=tuple(plans))
+    desktops = tuple(replace(each, sees_signals=n % 4 > 0) for n, each in enumerate(layout.desktops))
+    return replace(layout, plans=tuple(plans), desktops=desktops)
 
 
 def reboot_faults(world: World, faults: Faults, random: Random) -> list[Callable[[], None]]:
@@ -51,8 +52,14 @@ def reboot_faults(world: World, faults: Faults, random: Random) -> list[Callable
         world.clock.after(at := random.uniform(0.9, 1.5), machine.power_off)
         world.clock.after(at + faults._duration(), machine.start)
 
+    def reclaim_in_a_reboot() -> None:
+        machine, seconds = faults._victim("a host is reclaimed as it reboots"), faults._duration()
+        world.clock.after(random.uniform(0, 1.5), reboot, machine, seconds)
+        world.clock.after(random.uniform(0, 1.5), machine.lend, False)
+        world.clock.after(1.5 + random.uniform(0, seconds), machine.lend, True)
+
     def restart_agent() -> None:
         machine = faults._victim("an agent is restarted")
         machine.stop_agent(Going.RESTART, lambda: world.clock.after(1.0, machine.start))
 
-    return [reboot_host, reboot_all_hosts, cut_power_in_a_reboot, restart_agent]
+    return [reboot_host, reboot_all_hosts, cut_power_in_a_reboot, reclaim_in_a_reboot, restart_agent]

@@ -37,8 +37,8 @@ class Shell(ABC):
         for (job, checkpoint), state in left:
             copies.append((job, events.Copy(checkpoint, state.size, added(state.size, sizes.get(job, 0)))))
             sizes[job] = state.size
-        desktop = machine.desktop
-        self.core = HostCore(desktop.name, world.new_id("run"), desktop.offer, self.process.now, copies)
+        desktop, run, now = machine.desktop, world.new_id("run"), self.process.now
+        self.core = HostCore(desktop.name, run, desktop.offer, now, copies, sees_signals=desktop.sees_signals)
 
     @abstractmethod
     def obey(self, order: JobOrder) -> None: ...

@@ -92,7 +92,7 @@ class Worker:
                 self._may_go_on.give(None)
                 self._answer_soon()
             case effects.Capture():
-                must_stop = effect.stays_stopped and bool(self.run.mishap)
+                must_stop = (effect.stays_stopped or effect.parks) and bool(self.run.mishap)
                 self._world.oracle.capturing(
                     self.run, effect.epoch, effect.number, must_stop or self._is_near_limit(effect)
                 )

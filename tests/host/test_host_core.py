@@ -52,9 +52,10 @@ ELSEWHERE = Placement("other", "theirs", 1)
 class Script:
     """One host and one job. Each step returns the names of the work that it causes."""
 
-    def __init__(self, copies=(), disk=50 * GIB, spec=None, daily_writes=None, **record):
+    def __init__(self, copies=(), disk=50 * GIB, spec=None, daily_writes=None, sees_signals=False, **record):
         offer = Offer(1, Resources(2 * GIB, disk, 1), "x86_64", daily_writes=daily_writes)
-        self.core = HostCore("me", "run", offer, 0.0, [("7", events.Copy(c, GIB, 0)) for c in copies])
+        copies = [("7", events.Copy(c, GIB, 0)) for c in copies]
+        self.core = HostCore("me", "run", offer, 0.0, copies, sees_signals=sees_signals)
         self.now = 0.0
         self.spec = spec or JobSpec(("true",))
         self.record = replace(

@@ -5,18 +5,20 @@ import os
 import subprocess
 import sys
 import time
+from itertools import product
+from math import inf
 
 import pytest
 
-from tests.host.test_host_core import FIRST, SECOND, SUCCESS, Script, saved
+from tests.host.test_host_core import ELSEWHERE, FIRST, SECOND, SUCCESS, Script, saved
 from tidepool.drivers.sandbox import cgroups
-from tidepool.host.core import events
+from tidepool.host.core import effects, events
 from tidepool.host.core.stops import HALT_SECONDS, RECLAIM_SECONDS
 from tidepool.host.lending import vacating
 from tidepool.host.lending.headroom import Headroom
 from tidepool.host.lending.throttle import Lane
-from tidepool.model.host_messages import SMALL_DRAFTS_BYTES, Phase
-from tidepool.model.job import Cause
+from tidepool.model.host_messages import SMALL_DRAFTS_BYTES, Parked, Phase
+from tidepool.model.job import Cause, Checkpoint, Output, Proposal, Trial
 from tidepool.model.spec import GIB, JobSpec
 
 RECLAIM = events.Lending(False)
@@ -179,13 +181,80 @@ for step in (int, priority.lower, priority.restore):
     assert (low, after) == (f"{19 if os.geteuid() == 0 else own} idle {own}", before)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="9660: the job may have been signalled")
 @pytest.mark.parametrize("case", ["reclaim, then stop", "stop, then reclaim", "stop, then end"])
 def test_a_stop_that_meets_a_reclaim_or_the_jobs_end_loses_no_work(case):
-    host, stop = Script().run(), events.Leaving(events.Going.REBOOT)
+    host, stop = Script(sees_signals=True).run(), events.Leaving(events.Going.REBOOT)
     host.wait(100)
     host.tell(RECLAIM if case.startswith("reclaim") else stop)
     if case.endswith("end"):
         assert "Remove" not in host.step(events.Stopped, SUCCESS)
     else:
         assert "Remove" not in host.tell(RECLAIM if case.endswith("reclaim") else stop)
+
+
+@pytest.mark.parametrize("then", [RECLAIM, events.Stopped("7", "run-1", SUCCESS)])
+def test_a_host_that_sees_no_signals_believes_nothing_in_the_first_second_of_a_stop(then):
+    host = Script().run()
+    host.wait(100)
+    host.tell(events.Leaving(events.Going.REBOOT))
+    assert host.tell(then) == "Remove"
+    assert host.instance.ending.outcome.cause is Cause.LOST
+
+
+def left_behind(role, is_saving, reclaim_at, stop_at, end_at):
+    """The last capture of a job that takes 0.3 s for each step, on a host that reaches no server."""
+    host, coming, last, is_running = Script(sees_signals=True).run(), [], None, True
+    if role == "trial":
+        placement = host.record.runner
+        host.news(runner=ELSEWHERE, trial=placement, trials=(Trial(placement, None),))
+    host.wait(100)
+    began = host.now
+
+    def follow():
+        nonlocal last, is_running
+        for each in host.work:
+            assert not isinstance(each, effects.Remove)
+            if isinstance(each, effects.SetDue | effects.Halt):
+                coming.append((host.now + 0.3, events.SafePoint("7", "run-1")))
+            elif isinstance(each, effects.Capture):
+                last, is_running = each, is_running and not each.stays_stopped
+                copy = events.Copy(Checkpoint(1, each.number, "root"), 1, 1)
+                proposal = Proposal(copy.checkpoint, Output(), (), 1, 1, 0.0, 0.0, each.end)
+                parked = [events.Parked("7", Parked(copy.checkpoint, 0.0), copy)] * each.parks
+                coming.extend(
+                    (host.now + 0.3, e) for e in (*parked, events.Captured("7", "run-1", proposal, copy))
+                )
+
+    coming += [(began, events.SafePoint("7", "run-1"))] * is_saving
+    coming += [(began + reclaim_at, RECLAIM), (began + stop_at, events.Leaving(events.Going.REBOOT))]
+    coming += [(began + end_at, events.Stopped("7", "run-1", SUCCESS))]
+    while host.now < began + stop_at + 0.1 or not host.core.may_leave(host.now, is_heard=False):
+        host.now += 0.1
+        due = [event for at, event in coming if at <= host.now]
+        coming[:] = [(at, event) for at, event in coming if at > host.now]
+        for event in (*due, events.Wake()):
+            if isinstance(event, events.SafePoint) and host.instance.stays_stopped:
+                is_running = False
+            if isinstance(event, events.Leaving) and host.instance.ending:
+                return None  # the controller has the host stay for that capture
+            if is_running or not isinstance(event, events.Stopped):
+                host.tell(event)
+                follow()
+    assert host.now < began + stop_at + 5
+    return last, host.instance.phase is Phase.FINISHING
+
+
+@pytest.mark.parametrize("role", ["runner", "trial"])
+@pytest.mark.parametrize("is_saving", [False, True])
+def test_a_jobs_last_state_is_parked_in_whatever_order_a_reclaim_a_stop_and_its_end_come(role, is_saving):
+    moments = [0.05, 0.25, 0.45, 0.95, 1.25, 1.45, 1.75, 2.5]
+    for reclaim_at, stop_at, end_at in product([*moments, inf], moments, [*moments, inf]):
+        if left := left_behind(role, is_saving, reclaim_at, stop_at, end_at):
+            last, has_ended = left
+            assert last.parks and (last.end if has_ended else last.stays_stopped), (
+                reclaim_at,
+                stop_at,
+                end_at,
+            )
+        else:
+            assert stop_at > reclaim_at + 0.6

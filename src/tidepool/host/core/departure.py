@@ -52,10 +52,10 @@ class Departure:
         return not any(self._awaits(each, now, is_heard) for each in instances)
 
     def _awaits(self, instance: Instance, now: float, is_heard: bool) -> bool:
-        last, has_time = instance.last_save, now < self._stepped_at + LEAVING_SECONDS
+        has_time = now < self._stepped_at + LEAVING_SECONDS
         if not instance.allotment.has_directory:
             return False
         if instance.is_parking:
             return has_time or instance.save.is_capturing
-        is_safe = self.back_in > 0 and last is not None and last.is_parked
+        is_safe = self.back_in > 0 and instance.is_parked
         return now < self._asked_until or (is_heard and has_time and not is_safe)

@@ -15,11 +15,13 @@ from tidepool.model.job import Cause, Ending, Outcome, ResourceUse
 
 SLOW_END_SECONDS = 20.0  # an end that takes longer than this to upload is also saved as a checkpoint
 # A shutdown may kill one of a job's processes a moment before its signal reaches process 1 or the
-# agent, and the rest may end at once. So an end is believed only once the agent has outlived it.
+# agent, and the rest may end at once. So a host that would not see that signal believes an end only once
+# the agent has outlived it.
 SUCCESS_DOUBT_SECONDS = 0.25
 FAILURE_DOUBT_SECONDS = 1.0
 
-_FINAL_CAUSES = frozenset({Cause.EXITED, Cause.MISSING_RESULT, Cause.TIME_LIMIT})
+OWN_CAUSES = frozenset({Cause.EXITED, Cause.MISSING_RESULT})  # unless a signal has gone unseen
+_FINAL_CAUSES = OWN_CAUSES | {Cause.TIME_LIMIT}
 UPLOADED_CAUSES = _FINAL_CAUSES | {Cause.KILLED, Cause.CANNOT_START}
 
 

@@ -8,8 +8,9 @@
 | `Deadline` | It has a time limit.        | the limit             | its end has been handed in              |
 | `Reclaim`  | The host's owner is back.   | that moment           | it has been captured                    |
 
-An instance is `Leaving` or has a `LastSave`, never both, and either sets its time limit aside. So does a
-`Reclaim`, which outranks the rest.
+They may come in any order, and none undoes another. A `Reclaim` says that the job stops at once, and `Leaving`
+that its last capture goes to the host's own disk, be it of its end. Those two and a `LastSave` each set the
+time limit aside.
 """
 
 from dataclasses import dataclass
@@ -80,21 +81,24 @@ class Move:
 
 @dataclass
 class Leaving:
-    """Whatever stops the agent may be signalling the job too.
+    """The last capture waits a moment, in which the controller may say that the host's disk will not last.
 
-    So no end is the job's own, and no capture begins or counts until the job has outlived that.
+    Whatever stops the agent may be signalling the job too. On a host that would not see that, no end is the
+    job's own, and no capture counts until the job has outlived that moment.
     """
 
-    outcome: Outcome  # how the instance ends, whatever its job does
-    doubts_capture: bool  # one was under way
-    doubted_until: float = inf
-    parks: bool = True
+    outcome: Outcome  # how the instance ends, unless its job does
+    doubts_capture: bool  # one was under way, on such a host
+    waits_until: float = inf
     works_until: float = -inf  # as its controller has said
+    is_due: bool = False  # both have passed
+    parks: bool = True  # its last capture is yet to be written to the host's own disk
+    is_parked: bool = False
 
-    def is_outlived(self, alarm: Alarm, now: float) -> bool:
+    def follow(self, alarm: Alarm, now: float, *, may_work: bool) -> None:
         """Call only between captures, since no signal takes effect while the job is stopped."""
-        self.doubted_until = min(self.doubted_until, now + FAILURE_DOUBT_SECONDS)
-        return alarm.has_come(max(self.doubted_until, self.works_until), now)
+        self.waits_until = min(self.waits_until, now + FAILURE_DOUBT_SECONDS)
+        self.is_due = alarm.has_come(max(self.waits_until, self.works_until if may_work else -inf), now)
 
 
 class Hold(Enum):
@@ -114,8 +118,6 @@ class LastSave:
     hold: Hold = Hold.RUNS
     taken: Checkpoint | None = None  # set with KILLED
     taken_at: float = inf
-    parks: bool = False  # its capture is yet to be written to the host's own disk
-    is_parked: bool = False
 
     def grow(self, outcome: Outcome, *, is_past_most: bool) -> None:
         if is_past_most or not self.is_past_most:

@@ -2,17 +2,18 @@
 
 import asyncio
 import logging
-from contextlib import AsyncExitStack
+from contextlib import AsyncExitStack, suppress
 from functools import partial
 
 from tidepool.files.pack import Packed
 from tidepool.files.results import missing_results, pack_results
 from tidepool.host.core import effects, events
 from tidepool.host.instance.hints import with_hint
+from tidepool.host.instance.output import PutOff, Spool
 from tidepool.host.instance.workplace import Workplace
 from tidepool.host.servers.retry import with_retries
 from tidepool.model.errors import Code, TidepoolError
-from tidepool.model.job import Cause, Ending, Outcome, Output, ResultsReceipt, Stream
+from tidepool.model.job import Cause, Ending, Outcome, Output, ResultsReceipt, SegmentReceipt, Stream
 from tidepool.tasks import in_thread
 
 log = logging.getLogger(__name__)
@@ -23,11 +24,8 @@ NAMED_RESULTS = 10
 
 async def upload_end(place: Workplace, order: effects.UploadEnd) -> Ending:
     services, spec = place.services, place.order.spec
-    async with place.spool.turn:
-        output, receipts = await place.spool.upload(
-            order.epoch, place.spool.positions(), order.committed, is_last=True
-        )
-        is_short = bool(place.spool.carried)
+    output, receipts = await _upload_output(place.spool, order)
+    is_short = bool(place.spool.carried)
     given = await services.inputs.index(place.order)
     launch = place.launch(order.epoch)
     async with AsyncExitStack() as lent:
@@ -52,6 +50,13 @@ async def upload_end(place: Workplace, order: effects.UploadEnd) -> Ending:
         _, stderr = await in_thread(place.spool.tail, Stream.STDERR, 0)
         outcome = with_hint(outcome, place.order.record.needs.cores, stderr)
     return Ending(outcome, output, receipts, results, place.used())
+
+
+async def _upload_output(spool: Spool, order: effects.UploadEnd) -> tuple[Output, tuple[SegmentReceipt, ...]]:
+    while True:
+        with suppress(PutOff):  # until the end has been parked
+            async with spool.turn:
+                return await spool.upload(order.epoch, spool.positions(), order.committed, is_last=True)
 
 
 async def unless_a_result_is_missing(place: Workplace, epoch: int, outcome: Outcome) -> Outcome:

@@ -66,7 +66,7 @@ class Spool:
         self.may_carry = False
         self._waiting: asyncio.Timeout | None = None  # of an upload that may be carried instead
         self._patience: float | None = None
-        self._timeout: asyncio.Timeout | None = None  # of the upload that may be put off
+        self._timeout: asyncio.Timeout | None = None  # of the upload that is under way
         self.turn = asyncio.Lock()  # taken before positions are noted, so that uploads keep their order
 
     def path(self, stream: Stream) -> Path:
@@ -83,11 +83,20 @@ class Spool:
         """What the vault does not have yet, and so takes up the job's disk."""
         return sum(_size(self.path(stream)) - self._uploaded_of(stream) for stream in Stream)
 
+    @property
+    def is_hurried(self) -> bool:
+        return self._patience is not None
+
     def hurry(self) -> None:
-        """From now on a slow upload raises `PutOff`, unless it is the last."""
+        """From now on a slow upload raises `PutOff`, unless it begins later and is the last."""
         self._patience = HURRIED_SECONDS
         if self._timeout and self._timeout.when() is None:
             self._timeout.reschedule(asyncio.get_running_loop().time() + HURRIED_SECONDS)
+
+    def make_way(self) -> None:
+        """Puts off whatever upload has the `turn`. Get in line at once."""
+        if self._timeout and not self._timeout.expired():
+            self._timeout.reschedule(0)
 
     def let_carry(self, may_carry: bool) -> None:
         """While it may, `upload` does not wait for the vault, and its receipts stop short."""
@@ -147,7 +156,7 @@ class Spool:
         """Returns the heads at `positions`, and the receipts from `committed` on. Hold `turn`."""
         try:
             async with asyncio.timeout(None if is_last else self._patience) as timeout:
-                self._timeout = None if is_last else timeout
+                self._timeout = timeout
                 await self._upload_or_carry(epoch, positions)
         except TimeoutError:
             if not timeout.expired():

@@ -78,11 +78,14 @@ class Returns:
         if any(not host.is_leaving for host in sources):
             return False  # it is out
         is_early = state.detector.are_many_due() or any(map(state.detector.is_due_back, holders))
-        if runner.is_erased_now and is_early:
+        # A reclaim's capture has outlasted its job, and is only a delta.
+        is_past_parking = instance.ending is not None and not parked_on(job, runner)
+        awaits_others = is_early and (runner.is_erased_now or is_past_parking)
+        if awaits_others:
             self._set_aside(job)
-        if runner.is_erased_now or self._keeper.to_holders(job):
-            self._ask_to_stay(job, runner, works_on=runner.is_erased_now and is_early)
-        return runner.is_erased_now and is_early
+        if runner.is_erased_now or awaits_others or self._keeper.to_holders(job):
+            self._ask_to_stay(job, runner, works_on=awaits_others)
+        return awaits_others
 
     def _seconds_to_save(self, job: Job, runner: Host) -> float:
         """Its own copies are no part of the queue, or beginning the save would be a reason to give it up."""

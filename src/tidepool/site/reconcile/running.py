@@ -84,7 +84,7 @@ class Running:
             return
         if not (ending and ending.outcome.is_success) and rescue(self._state, self._keeper, job, runner):
             self._restoring.enter(job, RunPhase.RESCUING)
-        elif instance and ending and not parked_on(job, runner):  # which that would rule out
+        elif instance and ending and (ending.output or not parked_on(job, runner)):  # which it would rule out
             self._end(job, placement, runner, instance, ending)
         elif asked and self._state.detector.verdict(runner) is not Verdict.UNKNOWN:
             self._state.change(job, SaveAnswer(requests.is_met(job, asked)))
