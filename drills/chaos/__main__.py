@@ -32,6 +32,7 @@ from drills.chaos.trial import Result, run_seed
 @click.option(
     "--cut-offs", is_flag=True, help="Also cut campuses off from the brokers, and take their hosts."
 )
+@click.option("--old-hosts", is_flag=True, help="Some hosts run 0.5.1, and half of those are upgraded.")
 def main(
     seeds: str,
     jobs: int,
@@ -50,6 +51,7 @@ def main(
     reboots: bool,
     sharing: bool,
     cut_offs: bool,
+    old_hosts: bool,
 ) -> None:
     """Run the product's cores under seeded faults. Exits 1 if any seed breaks a promise."""
     if not (bounds := re.fullmatch(r"(\d+)(?:-(\d+))?", seeds)) or int(bounds[2] or bounds[1]) < int(
@@ -73,6 +75,7 @@ def main(
         reboots=reboots,
         sharing=sharing,
         cut_offs=cut_offs,
+        old_hosts=old_hosts,
     )
     if trace:
         results = [_report(run(seed, click.echo)) for seed in chosen]

@@ -81,7 +81,7 @@ class Agent(Shell):
             if order.ahead:
                 self.world.oracle.told_ahead(order.ahead.record)
             for worker in self._workers_of(order.job):
-                worker.hear_news(is_alone=order.is_alone)
+                worker.hear_news(is_alone=order.is_alone and not self.is_old)
         if isinstance(order, Prepare) and order.stock_seconds:
             self.process.spawn(self._stock, order)
         elif isinstance(order, Export):

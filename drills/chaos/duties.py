@@ -5,6 +5,7 @@ What is possible is read from the machines themselves, and not from anything tha
 
 from collections import Counter, defaultdict
 from collections.abc import Iterator
+from dataclasses import replace
 from math import inf
 
 from drills.chaos import audit
@@ -79,16 +80,13 @@ class Duties:
                 yield from self._unrepaired(record, run, hosts)
             if run and run.is_executing and run.lacks_disk_until == inf:
                 yield from self._outgrown(record, specs[record.id], run, idle)
-            if (
-                run
-                and run.is_executing
-                and specs[record.id].checkpoint_every
-                and self._can_save(record, run, hosts)
-            ):
+            is_due = run and (record.trial or (run.is_executing and specs[record.id].checkpoint_every))
+            if run and is_due and self._can_save(record, run, hosts):
                 yield f"{record.id} could have been saved in epoch {run.epoch} after {record.checkpoint}"
 
     def _live_run(self, record: JobRecord) -> Run | None:
-        run = self._world.oracle.runs.get(record.runner.ticket) if record.runner else None
+        top = record.trial or record.runner
+        run = self._world.oracle.runs.get(top.ticket) if top else None
         agent = self._world.machines[run.machine.node].agent if run else None
         worker = agent.workers.get(run.ticket) if run and agent else None
         return (
@@ -167,15 +165,18 @@ class Duties:
         if (
             keepers
             and len(labs) < 2
-            and self._world.layout.can_keep(
-                labs | self._labs_with_room(record, record.saved.size, run, hosts)
-            )
+            and self._can_keep(labs | self._labs_with_room(record, record.saved.size, run, hosts))
         ):
             yield f"checkpoint {record.saved.checkpoint.number} of {record.id} could have been repaired"
 
     def _can_save(self, record: JobRecord, run: Run, hosts: list[Machine]) -> bool:
         labs = self._labs_with_room(record, run.program.size, run, hosts)
-        return audit.can_capture(self._world, run) and self._world.layout.can_keep(labs)
+        return audit.can_capture(self._world, run) and self._can_keep(labs)
+
+    def _can_keep(self, labs: set[str]) -> bool:
+        """A host that has enrolled since may have brought the pool's first lab that is not erased."""
+        desktops = tuple(each.desktop for each in self._world.machines.values())
+        return replace(self._world.layout, desktops=desktops).can_keep(labs)
 
     def _keepers(self, record: JobRecord) -> list[Machine]:
         key, machines = (record.id, record.checkpoint), self._world.machines.values()

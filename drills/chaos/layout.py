@@ -49,6 +49,7 @@ class Desktop:
     limits: ProcessLimits | None = None
     jobs_a_core: int = 0  # as a host of 0.5.1
     sees_signals: bool = False
+    is_old: bool = False  # see old_hosts.py
 
     @property
     def offer(self) -> Offer:

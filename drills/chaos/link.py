@@ -169,6 +169,7 @@ class Visit:
             self._link.part_with(self, message)
             self.end.close()
         elif isinstance(message, Welcome):
+            message = replace(message, is_alone=False) if agent.is_old else message
             if message.is_alone and self._link.is_connected and not self.is_served:
                 self._link.part_with(self, TurnAway(""))
                 return self.end.close()

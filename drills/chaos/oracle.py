@@ -243,7 +243,7 @@ class Oracle:
             is_bounded = cores <= lent.cores * run.machine.desktop.jobs_a_core
             require(is_bounded, "sharing", f"{run.machine.node} shares its cores too thinly")
 
-    def _must_make_way(self, run: Run) -> bool:
+    def must_make_way(self, run: Run) -> bool:
         """It came as a guest, and its host's jobs have since come near to using all that is lent."""
         return run.is_guest and run.was_crowded_out
 
@@ -316,11 +316,11 @@ class Oracle:
 
     def removing(self, run: Run) -> None:
         runner = self.records[run.job].runner
-        if self._must_make_way(run):
+        if self.must_make_way(run):
             self._world.note("a guest gave back the memory that it shared")
         if (
             run.is_executing
-            and not (run.mishap or run.machine.is_revoked or self._must_make_way(run))
+            and not (run.mishap or run.machine.is_revoked or self.must_make_way(run))
             and runner
             and runner.ticket == run.ticket
         ):
@@ -390,8 +390,6 @@ class Oracle:
             self._check_output(old, new)
         if new.checkpoint != old.checkpoint:
             self._check_save(old, new)
-        for placement, draft in _drafts(new).items():
-            self._check_draft(old, new, placement, draft)
         if new.checkpoint:
             self._named[job, new.checkpoint].update(new.holders)
             self._surplus -= {(name, (job, new.checkpoint)) for name in new.holders}
@@ -400,6 +398,8 @@ class Oracle:
         )
         for placement in _line(new):
             self._check_grant(old, new, placement)
+        for placement, draft in _drafts(new).items():
+            self._check_draft(old, new, placement, draft)
         if old.runner and new.runner != old.runner:
             self._check_close(old, new, self.runs[old.runner.ticket])
         if new.state is JobState.HELD and old.state is not new.state:

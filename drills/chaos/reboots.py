@@ -26,6 +26,22 @@ def with_erased_labs(layout: Layout, random: Random) -> Layout:
     return replace(layout, plans=tuple(plans), desktops=desktops)
 
 
+def upgrade_hosts(world: World, random: Random, seconds: float) -> None:
+    """Half of the old ones, at any time."""
+
+    def upgrade(machine: Machine) -> None:
+        def start() -> None:
+            machine.desktop = replace(machine.desktop, is_old=False)
+            machine.start()
+
+        world.note("a host was upgraded", machine.node)
+        machine.stop_agent(Going.RESTART, lambda: world.clock.after(1.0, start))
+
+    for machine in world.machines.values():
+        if machine.desktop.is_old and random.random() < 0.5 and not world.oracle.hosts_are_sound:
+            world.clock.after(random.uniform(0, seconds - 25), upgrade, machine)
+
+
 def reboot_faults(world: World, faults: Faults, random: Random) -> list[Callable[[], None]]:
     def reboot(machine: Machine, seconds: float) -> None:
         def go_off() -> None:

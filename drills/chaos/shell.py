@@ -2,11 +2,14 @@
 
 from abc import ABC, abstractmethod
 from collections.abc import Callable
+from functools import partial
+from typing import cast
 
 from msgspec.structs import replace
 
 from drills.chaos.disk import Key, added, is_intact, stored
 from drills.chaos.hardware import Hardware
+from drills.chaos.old_hosts import OldCore
 from drills.chaos.process import sleep
 from drills.chaos.program import State
 from drills.chaos.servers import Servers
@@ -29,7 +32,9 @@ class Shell(ABC):
         self.jobs = world.new_process(machine.node)  # which a pause of the agent may leave running
         self.in_memory: dict[Key, State] = {}
         self.bases: dict[Key, Checkpoint] = {}  # of the captures that it holds only a delta of
-        self.unchecked = [key for key in disk.written if machine.checks_late and key[0] not in disk.notes]
+        self.is_old = machine.desktop.is_old
+        checks_late = machine.checks_late and not self.is_old
+        self.unchecked = [key for key in disk.written if checks_late and key[0] not in disk.notes]
         early = [key for key in disk.written if key not in self.unchecked]
         left = [(key, state) for key in early if (state := disk.verify(key))]
         disk.sync()
@@ -38,7 +43,8 @@ class Shell(ABC):
             copies.append((job, events.Copy(checkpoint, state.size, added(state.size, sizes.get(job, 0)))))
             sizes[job] = state.size
         desktop, run, now = machine.desktop, world.new_id("run"), self.process.now
-        self.core = HostCore(desktop.name, run, desktop.offer, now, copies, sees_signals=desktop.sees_signals)
+        make = OldCore if self.is_old else partial(HostCore, sees_signals=desktop.sees_signals)
+        self.core = cast(HostCore, make(desktop.name, run, desktop.offer, now, copies))
 
     @abstractmethod
     def obey(self, order: JobOrder) -> None: ...

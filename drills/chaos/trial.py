@@ -17,8 +17,9 @@ from drills.chaos.faults import Faults
 from drills.chaos.ill_timed import hold_up_surplus_orders, stop_a_job_at_a_bad_time
 from drills.chaos.layout import SLOT, random_layout
 from drills.chaos.network_faults import network_faults, raise_barriers
+from drills.chaos.old_hosts import with_old_hosts
 from drills.chaos.planned_stops import plan_stops
-from drills.chaos.reboots import reboot_faults, with_erased_labs
+from drills.chaos.reboots import reboot_faults, upgrade_hosts, with_erased_labs
 from drills.chaos.restricted import cancel_homeless, restrict
 from drills.chaos.sharing import using_memory, watch_memory, with_sharing_hosts
 from drills.chaos.snapshots import SnapshotFaults, with_unlike_hosts
@@ -66,6 +67,7 @@ def run_seed(
     reboots: bool = False,
     sharing: bool = False,
     cut_offs: bool = False,
+    old_hosts: bool = False,
 ) -> Result:
     """Of every ten seeds, two fail only servers, and one brings back an old ledger.
 
@@ -83,6 +85,8 @@ def run_seed(
     only_servers &= not cut_offs
     if sharing:
         layout = with_sharing_hosts(layout, random)
+    if old_hosts:
+        layout = with_old_hosts(layout, random)
     if dear_writes:
         force_setattr(layout.tuning, "dear_seconds_a_gigabyte", -1.0)
     world = World(with_a_large_lab(layout) if damage and seed % 10 > 6 else layout, seed, trace)
@@ -99,6 +103,8 @@ def run_seed(
             )
             if snapshots or only_snapshots:
                 users.checkpoints = (None,) if only_snapshots else (None, None, None, "snapshot", "exit")
+            if old_hosts:
+                upgrade_hosts(world, Random(f"upgrades {seed}"), FAULT_SECONDS)
             if dear_writes:
                 plan_stops(world, users, Random(f"stops {seed}"), FAULT_SECONDS)
             _run(

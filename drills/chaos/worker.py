@@ -92,7 +92,8 @@ class Worker:
                 self._may_go_on.give(None)
                 self._answer_soon()
             case effects.Capture():
-                must_stop = (effect.stays_stopped or effect.parks) and bool(self.run.mishap)
+                has_cause = bool(self.run.mishap) or self._world.oracle.must_make_way(self.run)
+                must_stop = (effect.stays_stopped or effect.parks) and has_cause
                 self._world.oracle.capturing(
                     self.run, effect.epoch, effect.number, must_stop or self._is_near_limit(effect)
                 )

@@ -28,7 +28,7 @@ from tidepool.model.site_messages import (
     Save,
     ToCampus,
 )
-from tidepool.site import records
+from tidepool.site import ahead, records
 
 
 def on_the_wire(patch, tamper):
@@ -172,13 +172,26 @@ def a_controller_alone_takes_the_next_epoch(patch):
 def a_line_outlasts_a_save(patch):
     joined = line.joined
 
-    def regardless(record, ahead):
-        if ahead.trial and ahead.trial.epoch > record.last_epoch and record.checkpoint != ahead.checkpoint:
-            return line.with_trials(record, ahead.trials)
-        return joined(record, ahead)
+    def regardless(record, other):
+        is_new = other.trial and other.trial.epoch > record.last_epoch
+        if is_new and other.trials[0].origin not in (record.checkpoint, *record.drafts):
+            return line.with_trials(record, other.trials)
+        return joined(record, other)
 
     for module in (line, records, share):
         patch(module, "joined", regardless)
+
+
+def a_line_outlasts_a_save_unknown_to_hosts(patch):
+    """Or the oracle would see it as they are told, before the ledger takes it in."""
+    a_line_outlasts_a_save(patch)
+    sealed, begun_from = ahead.sealed, {}
+
+    def unless_overtaken(record, key):
+        is_overtaken = begun_from.setdefault(record.trial, record.checkpoint) != record.checkpoint
+        return None if record.trial and is_overtaken else sealed(record, key)
+
+    patch(ahead, "sealed", unless_overtaken)
 
 
 def a_killed_command_is_started_again(patch):

@@ -180,6 +180,10 @@ CAUGHT = {
     mutants.a_trial_is_adopted_with_its_draft_unsaved: (a_runner_with_a_draft_dies, "P3"),
     mutants.a_controller_alone_takes_the_next_epoch: (a_cut_off_campus_loses_its_job, "rule 7"),
     mutants.a_line_outlasts_a_save: (a_runner_saves_behind_its_old_controllers_back, "P2"),
+    mutants.a_line_outlasts_a_save_unknown_to_hosts: (
+        a_runner_saves_behind_its_old_controllers_back,
+        "rule 6",
+    ),
     mutants.no_epoch_check: (a_stale_runner_finishes_first, "P3"),
     mutants.every_host_is_its_own_lab: (a_job_runs_in_the_only_lab, "P1"),
     mutants.no_sync: (a_stale_runner_wakes_and_then_every_copy_rots, "P1"),

@@ -136,3 +136,9 @@ def test_a_job_whose_next_capture_is_always_waiting_still_leaves_a_closing_lab()
 def test_nor_with_a_resumed_end_a_long_run_of_drafts_or_a_thousand_clones(seed):
     result = run_seed(seed, upkeep=True, damage=True)
     assert not result.promise, result.how
+
+
+@pytest.mark.parametrize("seed", [1, 2])
+def test_nor_while_hosts_of_the_last_release_are_upgraded(seed):
+    result = run_seed(seed, snapshots=True, reboots=True, cut_offs=True, old_hosts=True)
+    assert not result.promise, result.how

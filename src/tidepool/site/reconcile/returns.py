@@ -68,7 +68,10 @@ class Returns:
         if runner.back_in and (parked_on(job, runner) or not is_last):
             is_quick = self._seconds_to_save(job, runner) < QUICK_SAVE_SECONDS
             is_quicker = is_quick and runner.back_in > RESTORE_SECONDS
-            if not (is_quicker and all(host.takes_more for host in holders)) or state.detector.are_many_due():
+            is_quicker &= all(host.takes_more for host in holders) and not state.detector.are_many_due()
+            # The choice to wait is final, since a save that is called off makes the next look quicker.
+            if not is_quicker or job.run.awaited_since == runner.leaves_since:
+                job.run.awaited_since = runner.leaves_since
                 self._set_aside(job)
                 return True
             if not state.clock.reached(runner.leaves_since + 2 * QUICK_SAVE_SECONDS):
@@ -113,7 +116,7 @@ class Returns:
         """A peer that leaves would take it along, when the runner's own disk will have nothing later."""
         draft = job.record.draft
         for host in self._state.sources(job, draft) if draft and not runner.back_in else ():
-            if draft and host.back_in and host is not runner and not host.has_copy(job.id, draft):
+            if draft and host.back_in and not (host.has_copy(job.id, draft) or job.only_lends(host, draft)):
                 self._state.order(host, Persist(job.id, draft))
 
     def _awaited(self, job: Job, runner: Host, instance: InstanceReport | None) -> Host | None:
