@@ -25,6 +25,7 @@ class Engine(Enum):
     UNPROVEN = auto()
 
 
+_OF_OLD_HOSTS = FEATURES[: FEATURES.index("only_inputs") + 1]
 _FEATURES = {
     Engine.PROVEN: FEATURES,
     Engine.UNPROVEN: tuple(name for name in FEATURES if name != SNAPSHOTS),
@@ -53,6 +54,7 @@ class Desktop:
 
     @property
     def offer(self) -> Offer:
+        features = (*_FEATURES[self.engine], TRIALS, OVERLAPS)
         total = Resources(self.slots * self.slot_memory, self.slots * SLOT.disk + self.spare_disk, self.slots)
         return Offer(
             self.slots,
@@ -63,7 +65,7 @@ class Desktop:
             daily_writes=self.daily_writes,
             limits=self.limits,
             jobs_a_core=self.jobs_a_core,
-            features=(*_FEATURES[self.engine], TRIALS, OVERLAPS),
+            features=tuple(each for each in features if each in _OF_OLD_HOSTS) if self.is_old else features,
             platform=self.platform if self.engine is Engine.PROVEN else None,
         )
 

@@ -20,7 +20,7 @@ from random import Random
 from types import ModuleType
 from typing import Any
 
-from msgspec import msgpack, structs
+from msgspec import msgpack
 
 from drills.chaos.layout import Layout
 from drills.chaos.verdict import require
@@ -124,8 +124,8 @@ class OldCore:
 
 
 def _old_offer(offer: Offer) -> Any:
-    features = tuple(each for each in offer.features if each in _old("model.spec").FEATURES)
-    return _as(_old("model.fleet").Offer, structs.replace(offer, features=features))
+    assert set(offer.features) <= set(_old("model.spec").FEATURES), offer
+    return _as(_old("model.fleet").Offer, offer)
 
 
 def with_old_hosts(layout: Layout, random: Random) -> Layout:

@@ -390,6 +390,13 @@ class Oracle:
             self._check_output(old, new)
         if new.checkpoint != old.checkpoint:
             self._check_save(old, new)
+        for placement in _line(new):
+            if placement not in _line(old) and (began_under := self._began_under.get(placement)):
+                is_in_time = began_under == (old.runner, old.checkpoint)
+                require(is_in_time, "rule 6", f"a trial of {job} outlasted a save or a takeover")
+                self._world.note("the ledger took in a trial that it had not started")
+        for placement, draft in _drafts(new).items():
+            self._check_draft(old, new, placement, draft)
         if new.checkpoint:
             self._named[job, new.checkpoint].update(new.holders)
             self._surplus -= {(name, (job, new.checkpoint)) for name in new.holders}
@@ -398,8 +405,6 @@ class Oracle:
         )
         for placement in _line(new):
             self._check_grant(old, new, placement)
-        for placement, draft in _drafts(new).items():
-            self._check_draft(old, new, placement, draft)
         if old.runner and new.runner != old.runner:
             self._check_close(old, new, self.runs[old.runner.ticket])
         if new.state is JobState.HELD and old.state is not new.state:
@@ -541,10 +546,6 @@ class Oracle:
         if placement not in _line(old):
             require(placement.epoch > old.last_epoch, "rule 6", f"the epoch of {job} did not rise")
             self._grants.setdefault((job, placement.epoch), placement)
-            if began_under := self._began_under.get(placement):
-                is_in_time = began_under == (old.runner, old.checkpoint)
-                require(is_in_time, "rule 6", f"a trial of {job} outlasted a save or a takeover")
-                self._world.note("the ledger took in a trial that it had not started")
         require(
             self._grants[job, placement.epoch] == placement, "rule 7", f"an epoch of {job} was given twice"
         )

@@ -1,10 +1,15 @@
 """Machines reboot in good order, and no job does a step twice."""
 
 import os
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from drills.bench import reboot
+from tidepool.drivers.sandbox.guards import signal_watch
+from tidepool.host.lending import owner, status
+from tidepool.model.spec import JobSpec
+from tidepool.node.folder import Layout
 
 AS_IF_FULL = """
 import sys
@@ -29,3 +34,42 @@ def test_a_reboot_of_every_host_repeats_no_step(up, erased, with_servers, tmp_pa
     assert (outcome.repeated, outcome.steps > 0) == (0, True)
     assert not [job for job in jobs if world.status(job).retries_used]
     world.until(lambda: not list(world.node("lab1-host1").glob("data/parked/*")))
+
+
+ENDS_WHEN_TOLD = """
+import os, time
+print(os.urandom(8).hex(), flush=True)
+while not os.path.exists("go"):
+    time.sleep(0.02)
+print(os.urandom(8).hex())
+"""
+
+
+@pytest.mark.skipif(not signal_watch.is_available(), reason="its agents could not believe the job")
+@pytest.mark.parametrize("then", ["end", "reclaim"])
+def test_nor_does_an_end_or_a_reclaim_just_as_it_begins_with_no_server_in_reach(up, then):
+    world = up(labs=[f'labels = ["{reboot.LABEL}"]', "", ""])
+    job = world.client.submit(JobSpec(("python3", "-c", ENDS_WHEN_TOLD), labels=(reboot.LABEL,)))
+    node = world.node("lab1-host1")
+    world.until(lambda: any(path.stat().st_size for path in node.glob("data/work/*/stdout")))
+    (spool,), servers = (
+        node.glob("data/work/*/stdout"),
+        [e.name for e in world.pool.nodes if e.name not in world.hosts],
+    )
+    first = spool.read_bytes()
+
+    def let_it_end():
+        for work in node.glob("data/work/*/*/work"):
+            (work / "go").touch()
+
+    with spool.open("rb") as printed, ThreadPoolExecutor() as threads:
+        world.pool.pause(*servers)
+        rebooted = threads.submit(world.pool.reboot, "lab1-host1")
+        world.until(lambda: not Layout(node).rebooting.exists() and (now := status.ask(node)) and now.reason)
+        let_it_end() if then == "end" else owner.reclaim(node)
+        rebooted.result()
+        before = printed.read()
+    owner.lend(node)
+    world.pool.resume(*servers)
+    world.until(lambda: let_it_end() or world.status(job).state == "succeeded")
+    assert b"".join(world.client.logs(job)).startswith(before) and (before == first) == (then == "reclaim")

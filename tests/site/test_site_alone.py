@@ -116,7 +116,7 @@ def a_runner_saves_behind_its_old_controllers_back():
 def test_another_campus_takes_much_unsaved_work_over_only_after_a_long_trial(is_back):
     pool, job, south = with_a_holder_on_south(checkpoint_every=None)
     pool.controllers["north-site"].core._campuses["north"].state.jobs[job].rest_until = inf  # no more saves
-    pool.run(320)
+    pool.run(60)
     cut_off(pool)
     pool.run(1000)
     runner, trial = pool.starts(job)

@@ -1,13 +1,16 @@
 """Hosts that reboot in good order keep their jobs, and the pool waits for them."""
 
+import dataclasses
+
 import pytest
 from msgspec.structs import replace
 
 from drills.chaos.disk import Disk
 from drills.chaos.layout import MIB, grid
 from tests.chaos.scripted import LONG, Pool
-from tidepool.host.core.events import Going
+from tidepool.host.core.events import Going, Lending
 from tidepool.model.fleet import CampusPlan, LabPlan
+from tidepool.model.job import Cause, Outcome
 
 HEAVY = replace(LONG, size=32 * MIB, delta_size=32 * MIB)
 AS_GOOD = {"erased_seconds_a_gigabyte": 0.0, "erased_copy_seconds": 0.0}  # so that erased labs are used
@@ -155,3 +158,30 @@ def test_a_hand_over_is_not_given_up_for_the_queue_that_it_makes_itself():
     pool.run(60)
     reboot(pool, runner := pool.runner(job))
     assert repeated(pool, job, 60) == 0 and pool.runner(job) is not runner
+
+
+def seeing_signals():
+    desktops = tuple(dataclasses.replace(each, sees_signals=True) for each in grid("north", 4, 2))
+    return Pool(desktops, (CampusPlan("north", daily_writes=100 * MIB),), imitates_snapshots=True)
+
+
+@pytest.mark.parametrize("seconds", [-0.1, -0.005, 0.0, 0.5, 1.005, 1.05])
+def test_a_reclaim_at_any_moment_of_a_reboot_of_all_repeats_nothing(seconds):
+    job = with_an_old_save(pool := seeing_signals())
+    runner = pool.runner(job)
+    pool.clock.after(1 + seconds, runner._befall, "its host was reclaimed")
+    pool.clock.after(1 + seconds, runner.agent.tell, Lending(False))  # `lend` may draw an owner who kills
+    pool.run(1)
+    reboot_all(pool, job)
+    assert repeated(pool, job, 600) == 0
+
+
+def test_a_job_that_ends_as_everything_reboots_does_not_run_again():
+    job = with_an_old_save(pool := seeing_signals())
+    pool.cut(list(pool.machines))
+    runner = reboot_all(pool, job, 100.0)
+    runner.agent.workers[pool.starts(job)[0].ticket]._exit(Outcome(Cause.EXITED, 0))
+    pool.run(10)
+    pool.heal()
+    pool.until_state(job, "succeeded", 400)
+    assert pool.oracle.output(pool.oracle.records[job]) == pool.starts(job)[0].lines

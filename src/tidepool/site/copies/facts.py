@@ -17,7 +17,7 @@ def span_two_labs(hosts: list[Host]) -> bool:
 def counted(job: Job, holders: list[Host], runner: Host | None) -> list[Host]:
     """Neither the runner's copy nor its neighbour's is one of the two (rule 3)."""
     own_lab = runner.lab if runner else None
-    lasting = (host for host in holders if not job.has_captured(host) and host.keeps_copies)
+    lasting = (host for host in holders if not job.cannot_vouch(host) and host.keeps_copies)
     return [h for h in lasting if h.lab is not own_lab or (h in job.save.holders and h is not runner)]
 
 

@@ -22,11 +22,7 @@ class Naming:
         """Ask the ledger to save the capture. False until hosts in two labs have vouched for it."""
         state, proposal, now = self._state, capture.proposal, self._state.clock.now
         vouched = counted(job, _unless_emptied(job, state.holders(job, proposal.checkpoint)), runner)
-        if (trial := job.trial) and proposal.checkpoint.epoch not in (
-            trial.placement.epoch,
-            job.recorded.epoch,
-        ):
-            vouched = [host for host in vouched if host.knows_lines]  # others take that epoch to be closed
+        trial = job.trial
         adopts = trial.placement.ticket if trial and job.run.may_be_adopted else None
         # A silent runner's draft is saved meanwhile, which takes nothing from it or from the trial.
         may_be_saved = adopts or not trial or is_only_trial_from(job.recorded, proposal.checkpoint)

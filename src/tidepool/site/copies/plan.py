@@ -57,7 +57,7 @@ def wanted_copies(
     """
     save, saved = job.save, job.record.checkpoint
     plan: list[Wanted] = []
-    if save.capture and save.draft_peer:
+    if save.capture and save.draft_peer and not state.health.avoids(job, save.draft_peer):
         plan.append(_draft(state, job, save.capture, save.draft_peer))
     if save.capture and runner and save.phase is SavePhase.REPLICATING:
         plan += _holders_of_capture(state, job, save.capture, runner)

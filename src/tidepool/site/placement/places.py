@@ -76,7 +76,7 @@ def could_hold(state: CampusState, job: Job, host: Host, runner: Host | None) ->
         and host.keeps_copies
         and job.may_use(host)
         and host is not runner
-        and not job.has_captured(host)
+        and not job.cannot_vouch(host)
         and (host.has_base(job.id) or min(disk_for(job, host, state), host.writes_left) >= job.stored_size)
         and not state.health.avoids(job, host)
     )

@@ -80,15 +80,22 @@ class Returns:
         sources = state.sources(job, proposal.checkpoint) if proposal and is_last else []
         if any(not host.is_leaving for host in sources):
             return False  # it is out
-        is_early = state.detector.are_many_due() or any(map(state.detector.is_due_back, holders))
-        # A reclaim's capture has outlasted its job, and is only a delta.
-        is_past_parking = instance.ending is not None and not parked_on(job, runner)
-        awaits_others = is_early and (runner.is_erased_now or is_past_parking)
+        if runner.is_erased_now:
+            awaits_others = state.detector.are_many_due() or any(map(self._is_on_its_way, holders))
+        else:  # a reclaim's capture has outlasted its job, and is only a delta
+            is_past_parking = instance.ending is not None and not parked_on(job, runner)
+            is_early = any(map(self._is_on_its_way, holders)) if holders else state.detector.are_many_due()
+            awaits_others = is_past_parking and is_early
         if awaits_others:
             self._set_aside(job)
         if runner.is_erased_now or awaits_others or self._keeper.to_holders(job):
             self._ask_to_stay(job, runner, works_on=awaits_others)
         return awaits_others
+
+    def _is_on_its_way(self, holder: Host) -> bool:
+        """Through a reboot. One that stays may itself be waiting for others."""
+        is_staying = holder.in_touch and self._state.clock.reached(holder.leaves_since + QUICK_SAVE_SECONDS)
+        return self._state.detector.is_due_back(holder) and not is_staying
 
     def _seconds_to_save(self, job: Job, runner: Host) -> float:
         """Its own copies are no part of the queue, or beginning the save would be a reason to give it up."""

@@ -82,7 +82,9 @@ class Running:
         job.run.is_moving = job.run.seeks_cores = False
         if not asked and self._resumes_from_draft(job, runner, ending):
             return
-        if not (ending and ending.outcome.is_success) and rescue(self._state, self._keeper, job, runner):
+        if self._state.is_alone and ending and ending.outcome.cause is Cause.LOST:
+            self._replace(job, runner)  # since no ledger can be told
+        elif not (ending and ending.outcome.is_success) and rescue(self._state, self._keeper, job, runner):
             self._restoring.enter(job, RunPhase.RESCUING)
         elif instance and ending and (ending.output or not parked_on(job, runner)):  # which it would rule out
             self._end(job, placement, runner, instance, ending)
@@ -94,7 +96,9 @@ class Running:
     def _resumes_from_draft(self, job: Job, runner: Host, ending: Ending | None) -> bool:
         """Unless its host has ended it for more than leaving the pool, which the ledger must learn."""
         state, verdict = self._state, self._state.detector.verdict(runner)
-        if ending and (ending.outcome.cause is not Cause.LOST or runner.state.is_lent):
+        if ending and (
+            ending.outcome.cause is not Cause.LOST or (runner.state.is_lent and not state.is_alone)
+        ):
             return False
         if verdict is Verdict.UNKNOWN or self._may_be_a_clone(job, runner, verdict):
             return False

@@ -22,7 +22,8 @@ from tidepool.site.reconcile.restoring import Restoring
 from tidepool.site.reconcile.returns import Returns, parked_on
 from tidepool.site.state import CampusState
 
-CUT_PATIENCE = 4  # times the unsaved work. Waiting costs a trial only the delay of its output.
+# Times the unsaved work, so a takeover costs at most 5% of a cut. Waiting only delays the trial's output.
+CUT_PATIENCE = 20
 
 
 class Trials:
@@ -118,7 +119,7 @@ class Trials:
         since = job.run.on_trial_since
         unsaved = since + (state.leader_offset or state.clock.wall_offset) - saved.captured_at
         patience = min(CUT_PATIENCE * unsaved, state.tuning.oldest_save_seconds)
-        return unsaved > state.tuning.cut_off_seconds and not state.clock.reached(since + patience)
+        return patience > state.tuning.cut_off_seconds and not state.clock.reached(since + patience)
 
     def _run(self, job: Job, trial: Trial, host: Host, instance: InstanceReport, rival: Host | None) -> None:
         state = self._state
