@@ -119,7 +119,7 @@ class Trials:
         since = job.run.on_trial_since
         unsaved = since + (state.leader_offset or state.clock.wall_offset) - saved.captured_at
         patience = min(CUT_PATIENCE * unsaved, state.tuning.oldest_save_seconds)
-        return patience > state.tuning.cut_off_seconds and not state.clock.reached(since + patience)
+        return unsaved > state.tuning.usual_trial_seconds and not state.clock.reached(since + patience)
 
     def _run(self, job: Job, trial: Trial, host: Host, instance: InstanceReport, rival: Host | None) -> None:
         state = self._state
