@@ -8,9 +8,9 @@
 | `Deadline` | It has a time limit.        | the limit             | its end has been handed in              |
 | `Reclaim`  | The host's owner is back.   | that moment           | it has been captured                    |
 
-They may come in any order, and none undoes another. A `Reclaim` says that the job stops at once, and `Leaving`
-that its last capture goes to the host's own disk, be it of its end. Those two and a `LastSave` each set the
-time limit aside.
+They may come in any order, and none undoes another. A `Reclaim` says that the job stops at once, and
+`Leaving` that its last capture goes to the host's own disk, be it of its end. Those two and a `LastSave` each
+set the time limit aside.
 """
 
 from dataclasses import dataclass
