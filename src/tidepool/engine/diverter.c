@@ -16,24 +16,20 @@ enum { RESTART = -512, ALWAYS_RESTART = -513 }; /* results that the kernel acts 
 enum { TRAPPED = 4, STOPPED, LAST_SIGNAL = 64, AT_CALL = 0x85 };
 enum { HELD = 1, SERVED = 2, AFTER_A_CALL_OFF = 4, RESTORED = 0x7d1e }; /* also in traps.py */
 enum { RECEIVE = 0xc0502100, SEND = 0xc0182101, WAKE_ON_ONE_CPU = 0x40082104 };
+enum { CORE = 39 }; /* of /proc/PID/stat */
 enum { FIRST_WAY_IN = 16, JUMP = 0xe9, FIRST_SAMPLED = 16, ONE_SAMPLED_IN = 128 };
 
-static long listener, shim_size;
+static long listener, shim_size, shares_cores, was_queued;
 static const char *shim;
 static struct seccomp_notif *call;
 static struct caller { long site; uint8_t before[sizeof((struct place){0}.before)]; } *caller;
 
 EXPORT void set_up(int descriptor, const char *code, int size, struct seccomp_notif *held, struct caller *found) {
     listener = descriptor, shim = code, shim_size = size, call = held, caller = found;
+    shares_cores = !SYS(ioctl, listener, WAKE_ON_ONE_CPU, 1); /* from Linux 6.6 */
 }
 
-static int was_queued; /* so it did not wake us, and we are on another thread's core */
-
-static void respond(long result) {
-    if (was_queued) SYS(ioctl, listener, WAKE_ON_ONE_CPU, 0);
-    SYS(ioctl, listener, SEND, (&(struct seccomp_notif_resp){call->id, result}));
-    if (was_queued) SYS(ioctl, listener, WAKE_ON_ONE_CPU, 1);
-}
+static void respond(long result) { SYS(ioctl, listener, SEND, (&(struct seccomp_notif_resp){call->id, result})); }
 
 static long next_stop(long thread) {
     struct { int number, error, code, unused, pid, user, status, rest[25]; } event;
@@ -99,14 +95,24 @@ EXPORT int divert(int way_in) {
     return SYS(ptrace, PTRACE_DETACH, thread) != 0;
 }
 
-/* It maps room for the shim, asks for that by a call that is trapped, and enters it. It changes no flag. */
-extern const char lead[];
-__asm__(".section .rodata\n .hidden lead\n lead: lea -128(%rsp), %rsp\n"
-        "push %rax\n push %rdi\n push %rsi\n push %rdx\n push %r10\n push %r8\n push %r9\n"
-        "push $9\n pop %rax\n movabs $" TEXT(CODE) ", %rdi\n mov $0x10000, %esi\n push $7\n pop %rdx\n"
-        "mov $0x100022, %r10d\n push $0\n pop %r9\n syscall\n"
-        "push $13\n pop %rax\n syscall\n lea 32(%rdi), %rdi\n call *%rdi\n"
-        ".if . - lead - " TEXT(LEAD) "\n .error \"LEAD is not its size\"\n .endif\n .text\n");
+/* A lead maps room for the shim, fills it and enters it. It changes no flag.
+ *
+ * The short one asks us for the shim, by a call that is trapped. A loader's reads it, which spares that trip. It makes only
+ * such calls as a loader makes next, since the job may have a filter of its own. */
+extern const char short_lead[], loaders_lead[], end_of_leads[];
+__asm__(".section .rodata\n .hidden short_lead, loaders_lead, end_of_leads\n"
+        ".macro keep\n lea -128(%rsp), %rsp\n push %rax\n push %rdi\n push %rsi\n push %rdx\n push %r10\n push %r8\n push %r9\n .endm\n"
+        ".macro map\n push $9\n pop %rax\n movabs $" TEXT(CODE) ", %rdi\n mov $0x10000, %esi\n push $7\n pop %rdx\n"
+        "mov $0x100022, %r10d\n push $0\n pop %r9\n syscall\n .endm\n"
+        ".macro ask\n push $13\n pop %rax\n syscall\n .endm\n"
+        "short_lead: keep\n map\n ask\n lea 32(%rdi), %rdi\n call *%rdi\n"
+        ".if . - short_lead - " TEXT(LEAD) "\n .error \"LEAD is not its size\"\n .endif\n"
+        "loaders_lead: keep\n lea 3f(%rip), %rsi\n movabs $" TEXT(COOKIE) ", %r9\n syscall\n mov %rax, %r8\n map\n"
+        "mov %rdi, %rsi\n mov %r8, %rdi\n mov $0xf000, %edx\n push $0\n pop %rax\n syscall\n push $3\n pop %rax\n syscall\n"
+        "mov %rsi, %rdi\n movzbl 16(%rdi), %ecx\n jrcxz 2f\n" /* it may have had no descriptor to spare */
+        "1: lea loaders_lead + " TEXT(LEAD) "(%rip), %rcx\n push %rcx\n lea 32(%rdi), %rdi\n jmp *%rdi\n"
+        "2: ask\n jmp 1b\n"
+        "3: .asciz \"" SHIM_PATH "\"\n end_of_leads:\n .text\n");
 
 static long open_in_proc(long thread) {
     char path[32], *at = path + sizeof path;
@@ -117,22 +123,57 @@ static long open_in_proc(long thread) {
 static long in_file(long number, long folder, const char *name, const void *buffer, long size, long offset) {
     long file = SYS(openat, folder, name, O_CLOEXEC | (number == __NR_pwrite64 ? O_WRONLY : O_RDONLY));
     long done = sys6(number, file, (long)buffer, size, offset, 0, 0);
-    return SYS(close, file), done == size;
+    return SYS(close, file), done;
+}
+
+/* Of a line of /proc/PID/stat, or -1. */
+static long field(const char *line, long size, long wanted) {
+    const char *at = line + size;
+    long number = 0;
+    while (at > line && *--at != ')') {}
+    for (long n = 2; at < line + size && n < wanted;) n += *at++ == ' ';
+    if (at >= line + size) return -1;
+    while (at < line + size && *at >= '0' && *at <= '9') number = 10 * number + *at++ - '0';
+    return number;
+}
+
+/* An answer wakes the caller on our core. One that had to queue is from another, and must go back there: or a pipeline's
+ * programs run in turn. Left to choose, a kernel that spares idle cores puts it on ours too. So we move to its core. */
+static void go_to(long core) {
+    uint64_t any[64], one[COUNT(any)];
+    unsigned ours;
+    if ((uint64_t)core >= 8 * sizeof one || SYS(getcpu, &ours) || ours == core) return;
+    long size = SYS(sched_getaffinity, 0, sizeof any, any);
+    if (size <= 0) return;
+    memset(one, 0, size), one[core / 64] = 1UL << core % 64;
+    if (!SYS(sched_setaffinity, 0, size, one)) SYS(sched_setaffinity, 0, size, any);
+}
+
+static void join_caller(void) {
+    char line[1024];
+    if (!was_queued) return;
+    const long folder = open_in_proc(call->pid);
+    go_to(field(line, in_file(__NR_pread64, folder, "stat", line, sizeof line, 0), CORE));
+    SYS(close, folder);
 }
 
 /* The thread must have no handlers. Nothing else may run the code meanwhile, and the shim takes the lead out again by
  * dropping its page. So the thread must also be alone, and the page be as its file has it, and read-only. */
 EXPORT int lead_in(void) {
-    long thread = call->pid, next = call->data.instruction_pointer, folder;
+    const long thread = call->pid, next = call->data.instruction_pointer, room = PAGE - next % PAGE;
+    const int is_loader = call->data.nr == __NR_openat && call->data.args[2] == O_CLOEXEC && end_of_leads - loaders_lead <= room;
+    const char *lead = is_loader ? loaders_lead : short_lead;
+    const long size = is_loader ? end_of_leads - loaders_lead : LEAD;
     uint64_t page;
     struct stat threads;
-    char code[LEAD];
-    if (next % PAGE > PAGE - LEAD || !transfer(__NR_process_vm_readv, thread, code, next, LEAD)) return 0;
-    if (!is_same(code, lead, LEAD)) { /* which it is if the call was restarted */
-        int is_written = (folder = open_in_proc(thread)) >= 0 && !SYS(newfstatat, folder, "task", &threads) &&
-                         threads.st_nlink == 3 && !transfer(__NR_process_vm_writev, thread, code, next, 1) &&
-                         in_file(__NR_pread64, folder, "pagemap", &page, 8, next / PAGE * 8) && page >> 61 == 5 &&
-                         in_file(__NR_pwrite64, folder, "mem", lead, LEAD, next);
+    char code[size];
+    if (size > room || !transfer(__NR_process_vm_readv, thread, code, next, size)) return 0;
+    if (!is_same(code, lead, size) && !is_same(code, short_lead, LEAD)) { /* which it is if the call was restarted */
+        const long folder = open_in_proc(thread);
+        int is_written = folder >= 0 && !SYS(newfstatat, folder, "task", &threads) && threads.st_nlink == 3 &&
+                         !transfer(__NR_process_vm_writev, thread, code, next, 1) &&
+                         in_file(__NR_pread64, folder, "pagemap", &page, 8, next / PAGE * 8) == 8 && page >> 61 == 5 &&
+                         in_file(__NR_pwrite64, folder, "mem", lead, size, next) == size;
         SYS(close, folder);
         if (!is_written) return 0;
     }
@@ -159,15 +200,14 @@ static int is_sampled(void) {
 /* Waits for something that Python must hear of. A program that lacks the shim has set no handler, or it would have it. */
 EXPORT int receive(int tells_all) {
     static uint64_t last;
-    static long beside; /* the thread that was last woken on our core, and so may have run before we could wait */
     for (;;) {
-        was_queued = SYS(poll, (&(struct pollfd){listener, POLLIN}), 1, 0) > 0;
+        was_queued = shares_cores && SYS(poll, (&(struct pollfd){listener, POLLIN}), 1, 0) > 0;
         long error = SYS(ioctl, listener, RECEIVE, memset(call, 0, sizeof *call));
         if (error == -EINTR) continue;
         if (error) return AFTER_A_CALL_OFF;
         int news = last && call->id != last + 1 ? AFTER_A_CALL_OFF : 0;
         last = call->id;
-        was_queued &= call->pid != beside, beside = was_queued ? 0 : call->pid;
+        join_caller();
         if (!is_trapped()) return news | HELD;
         if (call->data.nr == __NR_rt_sigaction && call->data.args[0] == CODE) {
             if (!has_shim(call->pid)) give_shim(call->pid);

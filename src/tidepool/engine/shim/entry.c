@@ -114,6 +114,7 @@ long on_trap(struct call *call) { return with_room(call, settle_and_make); }
 
 long on_start(struct call *call) {
     const long page = (long)call->next & -PAGE;
+    SYS(sched_yield, 0); /* if our waking took this core from process 1, other new programs would wait until we end */
     if (SYS(madvise, page, PAGE, MADV_DONTNEED_LOCKED)) SYS(madvise, page, PAGE, MADV_DONTNEED);
     return on_trap(call);
 }

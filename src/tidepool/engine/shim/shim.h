@@ -19,6 +19,8 @@
 #define STATE ((struct state *)(CODE + 0xf000))
 #define TABLE ((volatile struct table *)(CODE + 0x10000))
 #define TABLE_PATH "/run/tidepool-identity/table"
+#define SHIM_PATH "/run/tidepool-identity/shim" /* as it lies in memory */
+#define COOKIE 0x7d1ec00c1e5afe55 /* a sixth argument that is never trapped */
 #define PAGE 4096L
 #define BILLION 1000000000L
 #define TICK (BILLION / 100)

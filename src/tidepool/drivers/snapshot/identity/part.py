@@ -61,6 +61,8 @@ class Identity(Part):
         folder = IDENTITY_FOLDER.encode()
         checked(seccomp.libc.mount(b"tmpfs", folder, b"tmpfs", ctypes.c_ulong(0), None))
         self._table = os.open(folder + b"/table", os.O_RDWR | os.O_CREAT, 0o444)
+        with open(os.open(folder + b"/shim", os.O_WRONLY | os.O_CREAT, 0o444), "wb") as file:
+            file.write(self.shim.code())  # for each new program's lead: see engine/diverter.c
         for flags in (_BIND, _BIND | _REMOUNT | _READ_ONLY):
             checked(seccomp.libc.mount(folder, folder, None, ctypes.c_ulong(flags), None))
 

@@ -25,7 +25,7 @@ TYPE_CHECKING = False  # importing `typing` would slow every start
 if TYPE_CHECKING:
     from collections.abc import Callable
 
-_IS_WAITING, _WAKE_ON_ONE_CPU = 0x40082102, 0x40082104
+_IS_WAITING = 0x40082102
 _SIGCHLD, _NOT_FOR_STOPS = 17, 1
 _ADDRESS = 8  # of the caller, for a filter to load
 _SIGACTION = 13
@@ -114,7 +114,6 @@ def listen(
     watchers = [*watchers, exposed]
     all_rules = [rules, *(each.rules for each in watchers)]
     listener = filtered.begin(lambda: seccomp.install(all_rules, refusals.code()))()
-    seccomp.libc.ioctl(listener, ctypes.c_ulong(_WAKE_ON_ONE_CPU), 1)  # from Linux 6.6
     seccomp.libc.syscall(_SIGACTION, _SIGCHLD, struct.pack("4Q", 0, _NOT_FOR_STOPS, 0, 0), None, 8)
     seccomp.start_vital(Traps(listener, shim, places, exposed).serve, rules, watchers)
     return lambda start: filtered.begin(start)()
