@@ -70,7 +70,7 @@ int main(void) {
 """
 
 
-async def test_a_program_that_is_started_often_waits_for_process_1_only_twice(start, tmp_path):
+async def test_a_program_that_is_started_often_waits_for_process_1_once_or_if_static_twice(start, tmp_path):
     """Even on a host with another raw clock, and after other programs have been started often."""
     compilers = {"shared": ["gcc"], "static": ["gcc", "-static"]}
     for name, compiler in compilers.items():
@@ -83,4 +83,4 @@ async def test_a_program_that_is_started_often_waits_for_process_1_only_twice(st
     await job.restore(slewed(await job.save(), 800))
     job.go_on()
     waits = [min(map(int, line.split())) for line in (await job.finish()).stdout.splitlines()]
-    assert len(waits) == 2 and max(waits) <= 2
+    assert len(waits) == 2 and waits[0] <= 1 and waits[1] <= 2

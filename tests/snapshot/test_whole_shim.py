@@ -1,5 +1,6 @@
 """What the shim changes on the way out it undoes on the way in, so that no program can tell."""
 
+import errno
 import json
 import shutil
 import signal
@@ -199,6 +200,28 @@ async def test_a_thread_cleans_up_wherever_in_the_shim_it_is_cancelled(moved, tm
 async def test_an_open_that_can_be_cancelled_is_trapped_only_once(moved, tmp_path):
     inputs = built(tmp_path, "musl-gcc", OPENS, "-static")
     assert int(await moved("move(); os.system('./p')", inputs=inputs)) < 500
+
+
+FIRST_OPEN = """
+#include <fcntl.h>
+#include <sys/syscall.h>
+static long call(long number, long a, long b, long c) {
+    __asm__ volatile("syscall" : "+a"(number) : "D"(a), "S"(b), "d"(c) : "rcx", "r11", "memory");
+    return number;
+}
+void _start(void) {
+    if (FULL) call(SYS_setrlimit, 7, (long)(long[]){3, 64}, 0);
+    call(SYS_exit, call(SYS_openat, AT_FDCWD, (long)"/dev/null", O_CLOEXEC) & 127, 0, 0);
+}
+"""
+
+
+@pytest.mark.parametrize("is_full, result", [(0, 3), (1, -errno.EMFILE & 127)])
+async def test_a_first_open_gets_the_descriptor_that_it_would_have(moved, tmp_path, is_full, result):
+    inputs = built(tmp_path, "gcc", FIRST_OPEN, "-static", "-nostdlib", f"-DFULL={is_full}")
+    assert (
+        int(await moved("import subprocess; move(); print(subprocess.call('./p'))", inputs=inputs)) == result
+    )
 
 
 def test_a_place_is_not_rewritten_twice(tmp_path):

@@ -121,6 +121,7 @@ long on_start(struct call *call) {
 
 /* The engine calls this in each process that it restores, before any of the job's code runs. */
 long on_restore(struct call *call) {
+    STATE->restores++;
     long error = map_table(TABLE_PATH);
     STATE->has_table = !error;
     wrap_handlers();

@@ -58,6 +58,7 @@ struct state {
     char *stacks[64];
     int has_table, has_small_stacks, is_rewriting, has_own_filter;
     int has_put_off, put_off[128]; /* threads that have a signal blocked until they leave the shim, by their ids' low bits */
+    int restores;
 };
 #define HAS_PUT_OFF (CODE + 0xf000 + 3352)
 _Static_assert(offsetof(struct state, has_put_off) == HAS_PUT_OFF % PAGE, "for the ways out");

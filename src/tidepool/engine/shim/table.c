@@ -15,16 +15,14 @@ static long open_table(const char *path) {
 }
 
 static long map_table(const char *path) {
-    for (struct table latest;;) {
+    for (;;) {
+        const int restores = __atomic_load_n(&STATE->restores, __ATOMIC_ACQUIRE);
         long file = open_table(path), size = 0;
         if (file < 0) return file;
         SYS(pread64, file, &size, sizeof size, offsetof(struct table, size));
         long at = SYS(mmap, TABLE, size + PAGE, PROT_READ, MAP_SHARED | MAP_FIXED, file);
         SYS(close, file);
-        if (at < 0 || (file = open_table(path)) < 0) return at < 0 ? at : file;
-        SYS(read, file, &latest, sizeof latest); /* a restore meanwhile would have brought the old file along */
-        SYS(close, file);
-        if (latest.restores == TABLE->restores) return 0;
+        if (restores == STATE->restores) return at < 0 ? at : 0; /* or it brought the old file along */
     }
 }
 
