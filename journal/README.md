@@ -15,7 +15,7 @@ These are records of their time. [The manual](../README.md#the-manual) describes
 | | [splitting-the-instance](splitting-the-instance.md) | A host's instance as run, save and end, and the drivers behind one interface |
 | | [identity](identity.md), [one-package](one-package.md) | Certificates and enrolment; the Debian package, and desktops that are imaged afresh |
 | | [looking-after](looking-after.md) | Renewal, drains, backups and upgrades |
-| | [users-and-audit](users-and-audit.md), [restricted-data](restricted-data.md) | Tokens, groups and the audit log; keeping a job on its campuses |
+| | [users-and-audit](users-and-audit.md), [signing-in](signing-in.md), [restricted-data](restricted-data.md) | Tokens, groups and the audit log; keeping a job on its campuses |
 | Broker | [broker-core](broker-core.md), [fair-share](fair-share.md) | The state machine, and whose job starts next |
 | | [ledger](ledger.md), [old-disks](old-disks.md) | SQLite and etcd, and members that return with an old or empty disk |
 | | [trusting-the-ledger](trusting-the-ledger.md) | Damaged, copied and restored ledgers, full disks, and usage across a failover |

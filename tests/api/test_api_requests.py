@@ -60,6 +60,8 @@ def ask_properly(client, name, job="1", **headers):
         routes.REVOKE_JOIN_TOKEN: {"secret": secret},
         routes.ADD_JOIN_TOKEN: {"secret": secret, "grant": {"role": "broker", "campus": "north"}},
         routes.APPLY_FLEET: {"campuses": []},
+        routes.ADD_PROVIDER: {"domain": "north.edu", "issuer": "https://id.example", "client_id": "pool"},
+        routes.REMOVE_PROVIDER: {"domain": "north.edu"},
         routes.ALLOW_ORIGIN: {"prefix": "https://data.example/"},
         routes.REMOVE_ORIGIN: {"prefix": "https://data.example/"},
         routes.PUT_DATASET: {"bundle": {"digest": "0" * 64, "size": 1}},

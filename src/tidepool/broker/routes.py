@@ -17,6 +17,7 @@ from tidepool.broker.leadership import Leadership
 from tidepool.broker.ledger_service import LedgerService
 from tidepool.broker.mirror import holder
 from tidepool.broker.replication import handover
+from tidepool.broker.sign_in import sign_in_routes
 from tidepool.broker.vault.leader_client import LocalCore
 from tidepool.broker.vault.process import VaultProcess
 from tidepool.broker.vault.routes import routes as vault_routes
@@ -63,6 +64,7 @@ class Routes:
             )
         )
         app.add_routes(enrolment_routes(self._leadership, self._folder, self._peers, session))
+        app.add_routes(sign_in_routes(self._leadership, self._folder))
         app.add_routes(vault_routes(vault.reach, local_core.answer, self._peers.brokers))
         app.add_routes(metrics.routes(self._leadership, health.for_metrics))
         app.add_routes([*page_routes(), *result_routes(vault.reach)])

@@ -76,6 +76,9 @@ class Signer:
     def rescue_token(self, number: int) -> str:
         return self._mac("administrator", number)
 
+    def sign_in_token(self, id_token: str) -> str:
+        return self._mac("sign-in", id_token)
+
     def line_key(self, campus: str) -> str:
         return self._mac("line", campus)
 

@@ -23,6 +23,7 @@ EXIT_OVERLOADED = 3
 # Each section of the help, with the modules that define its commands under the same names.
 SECTIONS: dict[str, dict[str, tuple[str, ...]]] = {
     "Running jobs": {
+        "login": ("login",),
         "check": ("check",),
         "convert": ("convert",),
         "submit": ("submit",),
@@ -42,6 +43,7 @@ SECTIONS: dict[str, dict[str, tuple[str, ...]]] = {
         "owner": ("host",),
         "access": ("token", "revoke"),
         "users": ("user", "users", "group", "groups"),
+        "providers": ("providers",),
         "usage": ("usage",),
         "audit": ("audit",),
         "doctor": ("doctor",),

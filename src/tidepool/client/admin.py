@@ -36,6 +36,7 @@ from tidepool.model.routes import (
     TokenRequest,
     UsageQuery,
 )
+from tidepool.model.sign_in import Provider, ProviderName, Providers
 from tidepool.model.spec import Bundle
 from tidepool.model.upkeep import HEALTH_PATH, BrokerHealth, DrainView, PlatformView, Usage
 from tidepool.model.views import JoinGrant, Member, UserRequest, UserView
@@ -77,6 +78,16 @@ class Admin:
     ) -> UserView:
         """Make the user, or change the settings that are given. An empty `group` or `mail` is none."""
         return self._call(routes.SET_USER, UserRequest(name, admin, shares, quota, group, mail))
+
+    def providers(self) -> Providers:
+        return self._call(routes.PROVIDERS, Nothing())
+
+    def add_provider(self, provider: Provider) -> Providers:
+        """It may then vouch for the users of its domain, for `tidepool login`."""
+        return self._call(routes.ADD_PROVIDER, provider)
+
+    def remove_provider(self, domain: str) -> Providers:
+        return self._call(routes.REMOVE_PROVIDER, ProviderName(domain))
 
     def notify(self) -> NotifyView:
         return self._call(routes.NOTIFY, Nothing())
@@ -220,10 +231,7 @@ class Admin:
         self._call(routes.SET_DEFAULT_CONTAINER, ContainerRequest(container))
 
     def _brokers(self, campus: str | None = None) -> tuple[Address, ...]:
-        """For a machine on that campus, or by default anywhere."""
-        pool = self._call(routes.POOL, Nothing())
-        inside = (each for name, its in pool.inside_brokers.items() if campus in (None, name) for each in its)
-        return tuple(dict.fromkeys((*pool.brokers, *inside))) or self._config.brokers
+        return self._call(routes.POOL, Nothing()).all_brokers(campus) or self._config.brokers
 
 
 def _new_secret() -> str:

@@ -39,7 +39,7 @@ class ClientConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
             raise TidepoolError(
                 Code.INVALID,
                 f"There is no client file at {file}. Set {VARIABLE} to the file that your administrator "
-                "gave you, or to DIR/client.toml after `tidepool local up DIR`.",
+                "gave you, or to DIR/client.toml after `tidepool local up DIR`. Or run `tidepool login`.",
             )
         return read_toml(file, cls)
 

@@ -100,6 +100,8 @@ class Act(StrEnum):
     POOL_RECOVER = "pool.recover"
     ORIGIN_ALLOW = "origin.allow"
     ORIGIN_REMOVE = "origin.remove"
+    PROVIDER_ADD = "provider.add"
+    PROVIDER_REMOVE = "provider.remove"
     DATA_PUT = "data.put"
     DATA_REMOVE = "data.remove"
     DATA_READ = "data.read"  # of what was fetched for another user

@@ -30,6 +30,7 @@ from tidepool.model.live import FilePart, FileQuery, Folder, FolderQuery, Proces
 from tidepool.model.notices import Destinations, NotifyView
 from tidepool.model.overview import Overview
 from tidepool.model.problem import Problem
+from tidepool.model.sign_in import Provider, ProviderName, Providers
 from tidepool.model.spec import Bundle, JobSpec
 from tidepool.model.upkeep import MONTH_PATTERN, Drains, DrainView, Platforms, Usage
 from tidepool.model.views import (
@@ -293,6 +294,9 @@ REMOVE_DATASET = Route("DELETE", _DATASET, Nothing, DatasetView, "Stop keeping i
 ORIGINS = Route("GET", "/v1/origins", Nothing, Origins, "List the addresses that the pool may fetch")
 ALLOW_ORIGIN = Route("POST", "/v1/origins", AllowedOrigin, Origins, "Add one", admin=True)
 REMOVE_ORIGIN = Route("POST", "/v1/origins/remove", AllowedOrigin, Origins, "Remove one", admin=True)
+PROVIDERS = Route("GET", "/v1/providers", Nothing, Providers, "List the providers of sign-ins", admin=True)
+ADD_PROVIDER = Route("POST", "/v1/providers", Provider, Providers, "Add or replace one", admin=True)
+REMOVE_PROVIDER = Route("POST", "/v1/providers/remove", ProviderName, Providers, "Remove one", admin=True)
 NOTIFY = Route("GET", "/v1/notify", Nothing, NotifyView, "Show where messages go", admin=True)
 SET_NOTIFY = Route("POST", "/v1/notify", Destinations, NotifyView, "Set where messages go", admin=True)
 TEST_NOTIFY = Route("POST", "/v1/notify/{name}", Nothing, Nothing, "Send a user a test message", admin=True)

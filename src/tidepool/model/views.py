@@ -276,6 +276,11 @@ class PoolView(Struct, frozen=True):
     inside_brokers: dict[CampusName, tuple[Address, ...]] = {}  # as each campus reaches its own, behind NAT
     version: str = ""  # of Tidepool on the leader; empty from 0.4.0
 
+    def all_brokers(self, campus: CampusName | None = None) -> tuple[Address, ...]:
+        """For a machine on that campus, or by default anywhere."""
+        inside = (each for name, its in self.inside_brokers.items() if campus in (None, name) for each in its)
+        return tuple(dict.fromkeys((*self.brokers, *inside)))
+
 
 class UserRequest(Request, frozen=True, omit_defaults=True):
     """Makes the user, or changes the settings that are given."""

@@ -63,6 +63,12 @@ def parse_url(text: str) -> Url:
     return Url(site, path, quote(parts.query, safe=_AS_GIVEN))
 
 
+def check_private_way(text: str) -> None:
+    """Nobody on the way could read or change what is said there."""
+    if not re.fullmatch(r"https://.*|http://(localhost|127(\.\d+){3}|\[::1\])(:\d+)?", parse_url(text).site):
+        raise bad_address(text, "it must start with https://")
+
+
 def bad_address(text: str, why: str) -> TidepoolError:
     shown = re.sub(r"//[^/]*@", "//", text).partition("?")[0][:200]
     return TidepoolError(Code.INVALID, f"The address {shown!r} cannot be used: {why}.")

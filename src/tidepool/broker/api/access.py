@@ -12,7 +12,9 @@ from tidepool.model.access import Act, Me, NewUsersRequest, Tokens, TokenView, h
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import TokenId, UserName
 from tidepool.model.routes import BatchAnswer, Nothing, Route, TokenRequest
+from tidepool.model.sign_in import Provider, Providers
 from tidepool.model.views import Submitted, UserRequest, UserView
+from tidepool.net.urls import check_private_way
 
 A = TypeVar("A")
 
@@ -79,6 +81,12 @@ def add_token(core: BrokerCore, _user: UserName, name: str, request: TokenReques
 def revoke_user(core: BrokerCore, _user: UserName, name: str, _request: Nothing) -> UserView:
     core.accounts.revoke(name)
     return core.reports.user(name)
+
+
+def add_provider(core: BrokerCore, _user: UserName, _subject: str, provider: Provider) -> Providers:
+    core.old_brokers.require_none("Signing in")
+    check_private_way(provider.issuer)
+    return core.sign_ins.add(provider)
 
 
 def tokens(core: BrokerCore, _user: UserName, _subject: str, _request: Nothing) -> Tokens:

@@ -9,6 +9,7 @@ from tidepool.broker.core.accounts.groups import Groups
 from tidepool.broker.core.accounts.members import Members
 from tidepool.broker.core.accounts.origins import AllowedOrigins
 from tidepool.broker.core.accounts.replacements import Replacements
+from tidepool.broker.core.accounts.sign_ins import SignIns
 from tidepool.broker.core.accounts.storage import Storage
 from tidepool.broker.core.accounts.tokens import Tokens
 from tidepool.broker.core.accounts.usage import Meter, month_of
@@ -89,6 +90,7 @@ class BrokerCore:
             settings.default_quota,
             queue.set_shares,
         )
+        self.sign_ins = SignIns(ledger, outbox, audit, accounts, groups, signer)
         self.callers = Callers(ledger, outbox, clock)
         members = self.members = Members(ledger, outbox, audit, tokens)
         directory = Directory(ledger, outbox, members.of_role(Role.HOST), members.drained)

@@ -65,6 +65,7 @@ class Table(StrEnum):
     INPUTS = "inputs"  # user/digest: Inputs
     DATASET = "dataset"  # owner/name: Dataset
     ORIGINS = "origins"  # Origins
+    PROVIDER = "provider"  # its mail domain: Provider
     SUBMISSION = "submission"  # id: Submission
     JOB = "job"  # id: JobRecord, or nil for a task that was removed from its array
     NOTIFY = "notify"  # Destinations

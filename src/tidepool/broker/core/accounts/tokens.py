@@ -42,11 +42,12 @@ class Tokens:
         """Nothing is deleted for it, so a leader whose clock is fast does no lasting harm."""
         return (end := self.end_of(digest)) is not None and self._clock.wall >= end
 
-    def refuse_if_expired(self, digest: str, what: str) -> None:
+    def refuse_if_expired(self, digest: str, what: str, other_way: str = "") -> None:
         if self.has_expired(digest):
             raise TidepoolError(
                 Code.UNAUTHENTICATED,
-                f"{what} expired on {_date(self.end_of(digest) or 0)}. Ask an administrator for a new one.",
+                f"{what} expired on {_date(self.end_of(digest) or 0)}. Ask an administrator for a new one"
+                f"{other_way}.",
             )
 
     def dated(self, digest: str, view: TokenView) -> TokenView:

@@ -70,7 +70,7 @@ class Accounts:
                 Code.UNAUTHENTICATED,
                 "This pool does not know your token, or it was revoked. Ask an administrator for a new one.",
             )
-        self._issued.refuse_if_expired(digest, "Your token")
+        self._issued.refuse_if_expired(digest, "Your token", ", or use `tidepool login`")
         return replace(self._accounts[user], admin=False) if digest in self._demoted else self._accounts[user]
 
     def may_report_revocations(self, token: str) -> bool:

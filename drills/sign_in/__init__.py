@@ -1,0 +1,1 @@
+"""Signs in to a local pool through a real OpenID provider."""

@@ -1,0 +1,138 @@
+"""Finds what an OpenID Connect provider has really said of a user."""
+
+import asyncio
+import time
+from math import inf
+from typing import Any, NamedTuple, TypeVar
+
+import aiohttp
+import msgspec
+
+from tidepool.model.errors import Code, TidepoolError
+from tidepool.model.sign_in import (
+    DISCOVERY_PATH,
+    Provider,
+    SignIn,
+)
+from tidepool.net.urls import check_private_way
+
+T = TypeVar("T")
+
+FRESH_SECONDS = 600  # an older ID token may have been lying about
+CLOCK_SECONDS = 60
+KEEP_KEYS_SECONDS = 300.0
+ASK_AGAIN_SECONDS = 5.0  # for an unknown key, so that strangers cannot have us flood the provider
+ANSWER_SECONDS = 5.0
+MAX_ANSWER_BYTES = 1 << 20
+_ALGORITHMS = ("RS256", "RS384", "RS512", "PS256", "PS384", "PS512", "ES256", "ES384", "ES512", "EdDSA")
+
+
+class _Discovery(msgspec.Struct):
+    issuer: str
+    jwks_uri: str
+    userinfo_endpoint: str = ""
+
+
+class _KeySet(msgspec.Struct):
+    keys: list[dict[str, Any]]
+
+
+class _Known(NamedTuple):
+    keys: list[dict[str, Any]]
+    userinfo: str = ""
+    trouble: TidepoolError | None = None
+
+    def key(self, key_id: object) -> dict[str, Any] | None:
+        signing = (key for key in self.keys if key.get("use", "sig") == "sig")
+        return next((key for key in signing if key_id in (None, key.get("kid"))), None)
+
+
+class Verifier:
+    def __init__(self) -> None:
+        self._fetches: dict[str, tuple[float, asyncio.Task[_Known]]] = {}
+
+    async def claims(self, provider: Provider, shown: SignIn) -> dict[str, Any]:
+        """Many providers put only the subject in an ID token, and give the rest when asked."""
+        claims = await self._verify(provider, shown.id_token)
+        userinfo = (await self._known(provider.issuer, KEEP_KEYS_SECONDS)).userinfo
+        if {provider.user_claim, provider.groups_claim} <= claims.keys() or not (
+            userinfo and shown.access_token
+        ):
+            return claims
+        more = await _read(userinfo, dict[str, Any], {"Authorization": f"Bearer {shown.access_token}"})
+        if more.get("sub") != claims["sub"]:
+            raise TidepoolError(Code.UNAUTHENTICATED, "That sign-in is refused: its tokens are of two users.")
+        return claims | more
+
+    async def _verify(self, provider: Provider, id_token: str) -> dict[str, Any]:
+        import jwt  # only now, as most pools never need it
+
+        try:
+            header = jwt.get_unverified_header(id_token)
+            if (algorithm := header.get("alg")) not in _ALGORITHMS:
+                raise jwt.InvalidAlgorithmError("it is not signed with a public key")
+            key = await self._key(provider.issuer, header.get("kid"))
+            if key is None or key.get("alg", algorithm) != algorithm:
+                raise jwt.InvalidSignatureError("the provider has no such key")
+            claims: dict[str, Any] = jwt.decode(
+                id_token,
+                jwt.PyJWK(key, algorithm),
+                [algorithm],
+                {"require": ["exp", "iat", "sub"]},
+                audience=provider.client_id,
+                issuer=provider.issuer,
+                leeway=CLOCK_SECONDS,
+            )
+            if claims.get("azp", provider.client_id) != provider.client_id:
+                raise jwt.InvalidAudienceError("it was given to another program")
+            if time.time() > int(claims["iat"]) + FRESH_SECONDS:
+                raise jwt.ExpiredSignatureError("it is over ten minutes old")
+        except (jwt.PyJWTError, ValueError, TypeError) as error:
+            raise TidepoolError(
+                Code.UNAUTHENTICATED, f"That sign-in is refused: {str(error)[:200]}."
+            ) from None
+        return claims
+
+    async def _key(self, issuer: str, key_id: object) -> dict[str, Any] | None:
+        for age in (KEEP_KEYS_SECONDS, ASK_AGAIN_SECONDS):
+            if key := (known := await self._known(issuer, age)).key(key_id):
+                return key
+        if known.trouble:
+            raise TidepoolError(known.trouble.code, known.trouble.message)
+        return None
+
+    async def _known(self, issuer: str, age: float) -> _Known:
+        at, fetch = self._fetches.get(issuer, (-inf, None))
+        if fetch is None or time.monotonic() > at + age:
+            fetch = asyncio.create_task(_fetch(issuer))
+            self._fetches[issuer] = time.monotonic(), fetch
+        return await asyncio.shield(fetch)  # other requests may be waiting for it
+
+
+async def _fetch(issuer: str) -> _Known:
+    try:
+        found = await _read(issuer.removesuffix("/") + DISCOVERY_PATH, _Discovery)
+        if found.issuer != issuer:
+            raise TidepoolError(Code.CONFLICT, f"The provider {issuer} calls itself {found.issuer[:200]!r}.")
+        return _Known((await _read(found.jwks_uri, _KeySet)).keys, found.userinfo_endpoint)
+    except TidepoolError as error:
+        return _Known([], trouble=error)
+
+
+async def _read(url: str, kind: type[T], headers: dict[str, str] | None = None) -> T:
+    check_private_way(url)
+    body = bytearray()
+    try:
+        async with (
+            asyncio.timeout(ANSWER_SECONDS),
+            aiohttp.ClientSession(trust_env=True) as session,
+            session.get(url, headers=headers, allow_redirects=False, raise_for_status=True) as response,
+        ):
+            while len(body) < MAX_ANSWER_BYTES and (more := await response.content.read(MAX_ANSWER_BYTES)):
+                body += more
+        return msgspec.json.decode(body, type=kind)
+    except (aiohttp.ClientError, OSError, ValueError, msgspec.DecodeError) as error:
+        why = str(error).rstrip(".")[:300] or "it does not answer"
+        raise TidepoolError(
+            Code.CONFLICT, f"The pool cannot read the provider's {url[:200]}: {why}."
+        ) from None
