@@ -49,7 +49,7 @@ class SecureSocket:
         raw.setblocking(False)
         self.raw = raw
         self._sealed = memoryview(b"")
-        self._received = memoryview(bytearray(2 * (CHUNK_BYTES + _WRAPPING_BYTES)))
+        self._received = memoryview(bytearray(3 * (CHUNK_BYTES + _WRAPPING_BYTES)))
         self._start = self._stop = 0  # of what has been received and not opened
         self._opened = memoryview(b"")  # the rest of a record that was longer than its reader wanted
 

@@ -78,7 +78,7 @@ class SealedCapture:
         for base in reversed(self._ancestors):
             if base.manifest.checkpoint in have:
                 work = self._batches(base, most_rows)
-                return self._offer(base, work), self._frames(base, work)
+                return self._offer(base, work), self._frames(base, work, len(work) >= _LEAST_LONG_FRAMES)
         return None
 
     def whole(self, rows: Array) -> Iterator[Frame]:
@@ -98,12 +98,14 @@ class SealedCapture:
         work = self._batches(base, are_short=True)
         offer, step = self._offer(base, work), max(len(work) / _SAMPLE_FRAMES, 1)
         sample = [work[int(step * (turn + 0.5))] for turn in range(min(len(work), _SAMPLE_FRAMES))]
+        if is_large := len(work) > _LEAST_LONG_FRAMES:  # so these frames will not be sent as they are
+            sample = [rows[: len(rows) // 4 + 1] for rows in work[:: len(work) // (2 * _SAMPLE_FRAMES)]]
         wire_bytes = page_bytes = 0
-        for frame in self._frames(base, sample):
+        for frame in self._frames(base, sample, is_large):
             wire_bytes += codec.wire_bytes(frame)
             page_bytes += sum(mask.bit_count() for mask in frame.sent) * PAGE
             is_dear = len(frame.payload) < sum(map(int.bit_count, frame.sent)) * PAGE  # to make again
-            if is_dear and len(work) <= _LEAST_LONG_FRAMES:
+            if is_dear and not is_large:
                 self._sampled[checkpoint, frame.rows[0], len(frame.rows)] = replace(
                     frame, payload=memoryview(bytes(frame.payload))
                 )
@@ -187,9 +189,9 @@ class SealedCapture:
             )
         return self._offers[name]
 
-    def _frames(self, base: Ancestor, work: list[Array]) -> Iterator[Frame]:
+    def _frames(self, base: Ancestor, work: list[Array], is_large: bool) -> Iterator[Frame]:
         read_base = partial(self._read_base, base) if base.holding else None
-        shifts = ShiftFinder(base.imprint, self.key, read_base) if base.imprint else None
+        shifts = ShiftFinder(base.imprint, self.key, read_base, is_large) if base.imprint else None
         buffers = Buffers()
         for rows in work:
             if sampled := self._sampled.get((base.manifest.checkpoint, int(rows[0]), len(rows))):

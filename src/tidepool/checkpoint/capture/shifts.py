@@ -41,11 +41,16 @@ def _patch(content: Array, dictionary: Array) -> bytes:
 
 class ShiftFinder:
     def __init__(
-        self, base: Imprint, key: native.Key, read: Callable[[Array, Array], Array | None] | None
+        self,
+        base: Imprint,
+        key: native.Key,
+        read: Callable[[Array, Array], Array | None] | None,
+        is_large: bool,
     ) -> None:
         """`read` gives the flagged pages of some of the base's rows, if those are held."""
         self._base, self._key, self._read = base, key, read
-        self._misses = self._missed_bytes = self._resting = self._rest = 0
+        self._misses = self._resting = self._rest = 0
+        self._missed_bytes = _SEARCHED_BYTES * is_large  # a large delta gains only from long stretches
 
     def may_pay(self, read: Callable[[slice], Array], count: int) -> bool:
         """Whether to search a frame. `read` gives some of its `count` pages."""

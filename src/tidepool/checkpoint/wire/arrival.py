@@ -54,7 +54,7 @@ class Arrival:
         """In this order, as relays look on with no lock. They pass on the `frame`."""
         self.table.put(rows, table)
         if frame and self.delta is not None:
-            self.delta.add(frame)
+            self.delta.add(frame, is_awaited=bool(self.relays))
         filled = int(np.count_nonzero(self.missing[rows]))
         self.missing[rows] = False
         self.missing_rows -= filled

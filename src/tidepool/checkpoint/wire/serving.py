@@ -102,6 +102,8 @@ class Relayed:
             skipped.extend(range(index, first))
             chosen, index = (first, first + 1) if first < len(delta) else (skipped.popleft(), first)
             yield from _filled(delta, chosen, arrival.writer, self.manifest, arrival.table, most_rows)
+            if arrival.relays == 1:
+                delta.passed_on(chosen)
 
     def _wait_for(self, condition: Callable[[], bool]) -> None:
         self._arrivals.wait_for(lambda: condition() or not self._arrival.receivers, self._stop)

@@ -25,6 +25,7 @@ STALL_SECONDS = 5.0
 PING_SECONDS = 1.0  # a peer that is syncing a large copy has nothing else to say
 _PIECE_BYTES = 16 * CHUNK_BYTES  # paced at a time
 _WAKING_BYTES = 8 * CHUNK_BYTES  # waking a thread costs as much as decrypting 1 MiB
+_SENT_BYTES = 2 * CHUNK_BYTES  # encrypted and then sent at a time
 _QUEUED_MESSAGES = 2
 _TURN_SECONDS = 0.005
 _HEADER = struct.Struct("<BI")
@@ -139,9 +140,9 @@ class Stream:
             self._pass(self._throttle.up, len(piece))
             with self._writing, self._in_thread, self._whole_record():
                 opening = _HEADER.pack(_Kind.FRAMES, len(head) + len(piece)) + head
-                self._put(self._line.encrypt(opening, piece[:CHUNK_BYTES]))
-                for at in range(CHUNK_BYTES, len(piece), CHUNK_BYTES):
-                    self._put(self._line.encrypt(piece[at : at + CHUNK_BYTES]))
+                self._put(self._line.encrypt(opening, piece[:_SENT_BYTES]))
+                for at in range(_SENT_BYTES, len(piece), _SENT_BYTES):
+                    self._put(self._line.encrypt(piece[at : at + _SENT_BYTES]))
             head, content = b"", content[len(piece) :]
 
     def read_into(self, buffer: memoryview) -> None:
