@@ -26,7 +26,7 @@ from tests.checkpoint.copy_helpers import (
 )
 from tests.checkpoint.test_copy_parts import exchange
 from tidepool.checkpoint import packs
-from tidepool.checkpoint.capture import outlook
+from tidepool.checkpoint.capture import native, outlook
 from tidepool.checkpoint.capture.held import Limits
 from tidepool.checkpoint.disk.record import read_record
 from tidepool.checkpoint.errors import BadCopy, NoCopy
@@ -77,6 +77,26 @@ def test_each_kind_of_page_gets_the_codec_that_suits_it(kind):
     assert {struct.unpack_from("<20xH", each)[0] for each in result.each()} == {KINDS[kind][1]}
     assert len(result.content) < KINDS[kind][2] * MIB
     assert result.unpack().tobytes() == octets
+
+
+def test_differences_of_every_width_come_back_here_and_in_the_second_reader():
+    rng = np.random.default_rng(0)
+    widths = np.repeat(np.resize(np.arange(65, dtype="<u8"), 32 * PAGE // 128), 16)
+    bends = rng.integers(0, 2**64, len(widths), "<u8") >> 64 - widths
+    octets = (bends >> 1 ^ -(bends & 1)).cumsum().cumsum().tobytes()
+    (pack,) = (result := packed(octets)).each()
+    assert struct.unpack_from("<20xH", pack) == (3,) and result.unpack().tobytes() == octets
+    assert disks._summed(bytes(pack[24:]), len(bends)) == octets
+
+
+@pytest.mark.parametrize("vectors", [0, 256, 512])
+def test_every_loop_gives_the_digest_that_the_format_describes(vectors):
+    native.calls().use_vectors(vectors)
+    try:
+        found = [each for kind in KINDS for each in packed(content(kind, 33 * PAGE)).each()]
+    finally:
+        native.calls().use_vectors(512)
+    assert all(each[:16] == disks._fingerprints(disks._fingerprints(bytes(each[16:]))) for each in found)
 
 
 def test_pages_that_do_not_unpack_as_they_were_are_never_sent(runner, holder, saves, monkeypatch):

@@ -96,10 +96,11 @@ class SealedCapture:
         if not (base and checkpoint):
             return None
         work = self._batches(base, are_short=True)
-        offer, step = self._offer(base, work), max(len(work) / _SAMPLE_FRAMES, 1)
-        sample = [work[int(step * (turn + 0.5))] for turn in range(min(len(work), _SAMPLE_FRAMES))]
-        if is_large := len(work) > _LEAST_LONG_FRAMES:  # so these frames will not be sent as they are
-            sample = [rows[: len(rows) // 4 + 1] for rows in work[:: len(work) // (2 * _SAMPLE_FRAMES)]]
+        offer, is_large = self._offer(base, work), len(work) > _LEAST_LONG_FRAMES
+        count = min(len(work), _SAMPLE_FRAMES * (2 if is_large else 1))
+        sample = [work[int((turn + 0.5) * len(work) / count)] for turn in range(count)]
+        if is_large:  # so these frames will not be sent as they are
+            sample = [rows[: len(rows) // 4 + 1] for rows in sample]
         wire_bytes = page_bytes = 0
         for frame in self._frames(base, sample, is_large):
             wire_bytes += codec.wire_bytes(frame)
