@@ -256,8 +256,13 @@ async def test_a_relay_that_dies_or_hangs_is_replaced(hosts, relay, work, writte
 async def test_a_target_reports_a_slow_wire_and_not_a_slow_source(hosts, work, monkeypatch, is_the_wire):
     a, b, _ = hosts
     step = "_put" if is_the_wire else "write"
-    usual, seconds = getattr(stream.Stream, step), 0.04 if is_the_wire else 0.4
-    monkeypatch.setattr(stream.Stream, step, lambda *given: time.sleep(seconds) or usual(*given))
+    usual = getattr(stream.Stream, step)
+
+    def slowly(*given):
+        time.sleep(0.04 * len(given[1]) / stream.CHUNK_BYTES if is_the_wire else 0.4)
+        usual(*given)
+
+    monkeypatch.setattr(stream.Stream, step, slowly)
     begin(a, b, lend(a.store, work, 1).checkpoint)
     assert (await a.fault(), await b.fault()) == (None, None)
     assert bool(b.reports) == is_the_wire

@@ -28,6 +28,7 @@ _WAKING_BYTES = 8 * CHUNK_BYTES  # waking a thread costs as much as decrypting 1
 _SENT_BYTES = 2 * CHUNK_BYTES  # encrypted and then sent at a time
 _QUEUED_MESSAGES = 2
 _TURN_SECONDS = 0.005
+_MEASURING_SECONDS = 0.05
 _HEADER = struct.Struct("<BI")
 _GONE = "the peer is gone or silent"
 
@@ -191,9 +192,10 @@ class Stream:
             self.frame_bytes += size
 
     def _take(self) -> int:
-        """On a slow link, what has come is taken every second, though it is below the low-water mark."""
-        for _ in range(round(STALL_SECONDS / PING_SECONDS)):
-            self._wait_until(select.POLLIN, PING_SECONDS)
+        """On a slow link, what has come is taken though it is below the low-water mark, and so measured."""
+        gap = min(_MEASURING_SECONDS, PING_SECONDS) if self._waiting_since else PING_SECONDS
+        for _ in range(round(STALL_SECONDS / gap)):
+            self._wait_until(select.POLLIN, gap)
             with suppress(BlockingIOError):
                 return self._line.take()
         raise TimeoutError
