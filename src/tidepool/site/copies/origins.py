@@ -32,6 +32,18 @@ def newest_draft(state: CampusState, job: Job, lost: Host) -> Capture | None:
     )
 
 
+def only_a_trial_will_do(state: CampusState, job: Job) -> bool:
+    """Whether its lost instance's draft cannot be saved, as it has output that only a trial would upload.
+
+    It is then kept while the job waits for a host, for as long as its work would take again.
+    """
+    draft = job.save.draft
+    if not (draft and draft.proposal.carries_output and job.run.may_try(state.is_alone)):
+        return False
+    since = job.save.runner_went(state.clock.now)
+    return bool(keepers_of(state, job, draft)) and not state.clock.reached(since + job.work_in(draft))
+
+
 def could_be_saved_from(state: CampusState, job: Job, host: Host) -> bool:
     """Whether two labs have other hosts, even if they are away for now. The lost one may never return."""
     lost = state.runner_of(job)

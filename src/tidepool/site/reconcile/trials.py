@@ -12,7 +12,7 @@ from tidepool.model.line import placements_of, seen_by, trials_of
 from tidepool.model.reasons import Reason
 from tidepool.model.site_messages import Claim, Note
 from tidepool.site.copies.keeper import Keeper
-from tidepool.site.copies.origins import newest_draft
+from tidepool.site.copies.origins import newest_draft, only_a_trial_will_do
 from tidepool.site.copies.rescue import rescue
 from tidepool.site.copies.saving import Saving
 from tidepool.site.fleet import Host
@@ -187,7 +187,9 @@ class Trials:
             state, self._keeper, job, host
         ):
             self._restoring.enter(job, RunPhase.RESCUING)
-        elif is_own and state.is_alone and job.run.may_try(is_alone=True):
+        elif is_own and (
+            job.run.may_try(is_alone=True) if state.is_alone else only_a_trial_will_do(state, job)
+        ):
             self._restoring.wait(job, is_dead=False)
         else:
             job.run.failed_trials += has_failed
