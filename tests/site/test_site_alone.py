@@ -1,5 +1,6 @@
 """A campus that cannot reach the brokers goes on protecting its jobs, and commits when it can."""
 
+import dataclasses
 from math import inf
 
 import pytest
@@ -47,6 +48,39 @@ def test_it_restores_a_lost_labs_job_from_a_recent_draft_and_the_output_appears_
     assert len(pool.starts(job)) == 3
     instances = pool.leader.reports.history("ada", job).instances
     assert [(each.on_trial, each.from_draft) for each in instances] == [(False, False), *[(False, True)] * 2]
+
+
+def test_it_restores_a_job_that_an_owner_has_killed_before_its_first_draft():
+    pool = Pool(grid("north", 4, 1))
+    job = pool.saved_job(checkpoint_every=None)
+    cut_off(pool)
+    pool.run(2)
+    pool.runner(job).lend(False, may_save=False)
+    pool.until(lambda: len(pool.starts(job)) == 2, 30)
+
+
+@pytest.mark.parametrize("losses", [1, 2], ids=["of a runner", "of a trial"])
+def test_a_draft_outlasts_the_cut_while_its_job_waits_for_a_host(losses):
+    hosts = [
+        dataclasses.replace(each, labels=("gpu",) * (n < 3)) for n, each in enumerate(grid("north", 6, 1))
+    ]
+    pool = Pool(hosts)
+    pool.machines[hosts[2].name].lend(False)
+    job = pool.saved_job(labels=("gpu",))
+    if losses == 1:
+        next(
+            m for m in map(pool.machines.get, (hosts[0].name, hosts[1].name)) if m is not pool.runner(job)
+        ).lend(False)
+    cut_off(pool)
+    for _ in range(losses):
+        pool.run(300)
+        (lost := pool.starts(job)[-1]).machine.lend(False, may_save=False)
+    pool.run(30)
+    pool.heal()
+    pool.run(120)
+    pool.machines[hosts[2].name].lend(True)
+    pool.until(lambda: len(pool.starts(job)) > losses, 30)
+    assert len(lost.lines) - len(pool.starts(job)[-1].began_with) <= 6
 
 
 def test_a_job_that_ends_meanwhile_survives_the_loss_of_its_host():

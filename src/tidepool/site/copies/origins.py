@@ -37,6 +37,7 @@ def only_a_trial_will_do(state: CampusState, job: Job) -> bool:
 
     It is then kept while the job waits for a host, for as long as its work would take again.
     """
+    find_draft(state, job, None)
     draft = job.save.draft
     if not (draft and draft.proposal.carries_output and job.run.may_try(state.is_alone)):
         return False
