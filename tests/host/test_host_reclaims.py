@@ -18,7 +18,7 @@ from tidepool.host.lending import vacating
 from tidepool.host.lending.headroom import Headroom
 from tidepool.host.lending.throttle import Lane
 from tidepool.model.host_messages import SMALL_DRAFTS_BYTES, Parked, Phase
-from tidepool.model.job import Cause, Checkpoint, Output, Proposal, Trial
+from tidepool.model.job import Cause, Checkpoint, Outcome, Output, Proposal, Trial
 from tidepool.model.spec import GIB, JobSpec
 
 RECLAIM = events.Lending(False)
@@ -199,6 +199,13 @@ def test_a_host_that_sees_no_signals_believes_nothing_in_the_first_second_of_a_s
     host.tell(events.Leaving(events.Going.REBOOT))
     assert host.tell(then) == "Remove"
     assert host.instance.ending.outcome.cause is Cause.LOST
+
+
+def test_a_failure_that_may_be_retried_is_not_parked():
+    host = Script(spec=JobSpec(("false",), retries=1), sees_signals=True).run()
+    host.tell(events.Leaving(events.Going.REBOOT))
+    assert host.step(events.Stopped, Outcome(Cause.EXITED, 1)) + host.wait(5) == ""
+    assert host.instance.ending.outcome.exit_code == 1
 
 
 def left_behind(role, is_saving, reclaim_at, stop_at, end_at):
