@@ -183,8 +183,9 @@ def restore(pool: Machines, users: Users, *, salvages: bool, is_too_old: bool = 
         health = pool.await_broker(
             "has heard the controllers", lambda b: b["ready"] or NEEDS_RECOVERY in b["state"]
         )
-        if NEEDS_RECOVERY in health["state"]:
+        if needs_recovery := NEEDS_RECOVERY in health["state"]:
             pool.step("broker", "recover", folder)
+        if needs_recovery or is_too_old:  # in both cases the manual has users release their jobs
             pool.wait_for_brokers()
             for job in json.loads(pool.step("status", "--state", "held", "--json")):
                 pool.step("release", job["id"])
