@@ -19,7 +19,7 @@ These are records of their time. [The manual](../README.md#the-manual) describes
 | Broker | [broker-core](broker-core.md), [fair-share](fair-share.md) | The state machine, and whose job starts next |
 | | [ledger](ledger.md), [old-disks](old-disks.md) | SQLite and etcd, and members that return with an old or empty disk |
 | | [trusting-the-ledger](trusting-the-ledger.md) | Damaged, copied and restored ledgers, full disks, and usage across a failover |
-| | [rolling-forward](rolling-forward.md) | A restore that keeps what old ledgers have, files that a ledger outlives, and backups by default |
+| | [rolling-forward](rolling-forward.md), [encrypted-backups](encrypted-backups.md) | A restore that keeps what old ledgers have, files that a ledger outlives, and backups by default |
 | | [cost-of-a-call](cost-of-a-call.md) | Fewer calls to etcd, quicker takeovers and commands, and why the seal stays |
 | | [leader-at-scale](leader-at-scale.md) | Paced commits, followers of output, cold files, and 40,000 jobs |
 | | [cost-of-the-servers](cost-of-the-servers.md) | 32,000 jobs with output and 64,000 without: the profile, each cut, and a failover |

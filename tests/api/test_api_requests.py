@@ -60,6 +60,7 @@ def ask_properly(client, name, job="1", **headers):
         routes.REVOKE_JOIN_TOKEN: {"secret": secret},
         routes.ADD_JOIN_TOKEN: {"secret": secret, "grant": {"role": "broker", "campus": "north"}},
         routes.APPLY_FLEET: {"campuses": []},
+        routes.SET_BACKUP_KEY: {"key": "A" * 43 + "="},
         routes.ADD_PROVIDER: {"domain": "north.edu", "issuer": "https://id.example", "client_id": "pool"},
         routes.REMOVE_PROVIDER: {"domain": "north.edu"},
         routes.ALLOW_ORIGIN: {"prefix": "https://data.example/"},

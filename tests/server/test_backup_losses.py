@@ -243,7 +243,7 @@ def test_a_run_that_fills_the_disk_keeps_only_the_output_that_the_earlier_backup
         monkeypatch.setattr(durable, "write_file", no_room)
         no_room()
 
-    monkeypatch.setattr(take, "_read_ledger", fill)
+    monkeypatch.setattr(take, "read_ledger", fill)
     with pytest.raises(OSError, match="No space"):
         asyncio.run(take_backup(broker, backup))
     assert Disk(backup.vault).digests(namespace) == [head.digest]
@@ -265,7 +265,7 @@ def test_a_backup_is_not_replaced_by_one_that_hides_output_which_it_has(broker, 
             replace(pool.record(job), output=Output(head))
         )
 
-    monkeypatch.setattr(take, "_read_ledger", read_ledger)
+    monkeypatch.setattr(take, "read_ledger", read_ledger)
     (backup := BackupFolder(tmp_path / "backup")).prepare()
     Disk(backup.vault).put(Namespace.of_job("ada", job), head.digest, blob)
     commit_output(head)
@@ -298,7 +298,7 @@ def test_a_backup_that_is_taken_again_meanwhile_is_not_called_damaged(broker, tm
     async def is_stopped(_):
         pass
 
-    monkeypatch.setattr(take, "_read_ledger", read_ledger)
+    monkeypatch.setattr(take, "read_ledger", read_ledger)
     monkeypatch.setattr(restore, "_require_stopped", is_stopped)
     monkeypatch.setattr(Reader, "read", take_first)
     if command == "verify":

@@ -8,7 +8,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from tidepool.broker.backup.take import _read_ledger
+from tidepool.broker.backup.take import read_ledger
 from tidepool.broker.cold_files import VaultStore
 from tidepool.broker.core.schema import LedgerRows
 from tidepool.broker.ledger import cold
@@ -140,7 +140,7 @@ async def test_no_file_is_made_until_the_brokers_are_ready(small_files):
 
 def test_cold_jobs_outlast_failovers_wiped_disks_and_backups_and_can_be_removed(brokers, tidepool, tmp_path):
     def in_etcd():
-        records = asyncio.run(_read_ledger(pool.folder(pool.leader())))
+        records = asyncio.run(read_ledger(pool.folder(pool.leader())))
         return sum(len(value) for _, value in records), sum(key.startswith("cold/") for key, _ in records)
 
     def check(*names):
@@ -191,7 +191,7 @@ def test_a_pool_that_has_lost_a_cold_file_says_so_and_goes_on_once_it_is_back(br
             pool.acknowledged[spec.name] = job = client.submit(spec)
             client.cancel(job)
     pool.eventually(
-        lambda: "cold/" in str([key for key, _ in asyncio.run(_read_ledger(pool.folder("broker1")))])
+        lambda: "cold/" in str([key for key, _ in asyncio.run(read_ledger(pool.folder("broker1")))])
     )
     pool.pool.kill(*pool.names)
     for name in pool.names:

@@ -1,5 +1,7 @@
 """`tidepool backup`."""
 
+import re
+import secrets
 import signal
 from collections.abc import Coroutine
 from datetime import UTC, datetime
@@ -9,7 +11,10 @@ from typing import TYPE_CHECKING, Any
 import click
 
 from tidepool.cli.nodes import directory_argument, making, service_option
+from tidepool.cli.options import connect
 from tidepool.cli.text import note
+from tidepool.durable import write_file
+from tidepool.model.access import BACKUP_KEY_BYTES
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.units import counted, format_size
 from tidepool.model.views import Role
@@ -20,6 +25,20 @@ if TYPE_CHECKING:
     from tidepool.broker.backup.summary import Summary
 
 _backup = click.argument("place", metavar="BACKUP", type=click.Path(file_okay=False, path_type=Path))
+_key = click.option(
+    "--key",
+    metavar="FILE",
+    type=click.Path(exists=True, dir_okay=False, path_type=Path),
+    callback=lambda _context, _option, file: file and _read_key(file),
+    help="Of an encrypted backup.",
+)
+_KEY_PREFIX = "tidepool-backup-key-"
+
+
+def _read_key(file: Path) -> bytes:
+    if not (found := re.search(rf"{_KEY_PREFIX}([0-9a-f]{{64}})\b", file.read_text(errors="replace"))):
+        raise TidepoolError(Code.INVALID, f"{file} has no key, as `tidepool backup encrypt` writes one.")
+    return bytes.fromhex(found[1])
 
 
 @click.group()
@@ -28,6 +47,25 @@ def backup() -> None:
     for each in (signal.SIGTERM, signal.SIGHUP):  # as Ctrl-C, after which root gives its files to the owner
         if signal.getsignal(each) is signal.SIG_DFL:
             signal.signal(each, signal.default_int_handler)
+
+
+@backup.command()
+@click.argument("file", type=click.Path(dir_okay=False, path_type=Path))
+@click.option("--replace", is_flag=True, help="Change the key. Earlier backups still need the old one.")
+def encrypt(file: Path, replace: bool) -> None:
+    """Have every broker encrypt its backups, under the key in FILE, which is made if it is missing.
+
+    Keep FILE apart from the backups and the brokers. No backup can be restored without it.
+    """
+    admin = connect().admin
+    if not file.exists():  # first, so that the pool never has a key that nobody else does
+        with writing_in(file.parent):
+            write_file(file, f"{_KEY_PREFIX}{secrets.token_hex(BACKUP_KEY_BYTES)}\n".encode())
+    admin.set_backup_key(_read_key(file), replace=replace)
+    click.echo(
+        f"Backups are now encrypted under the key in {file}. Keep that safe, and elsewhere. Once there is a "
+        "new backup, erase the earlier ones."
+    )
 
 
 @backup.command()
@@ -55,9 +93,9 @@ def rotate(directory: Path, backups: Path) -> None:
 
     If that has something which the pool has lost, it becomes FOLDER/previous, and a new one is taken.
     """
-    from tidepool.broker.backup.folder import BackupFolder, DamagedBackup
+    from tidepool.broker.backup.folder import BackupFolder, DamagedBackup, HasMore
     from tidepool.broker.backup.rotation import LATEST, PREVIOUS, begin_anew, reserve_for
-    from tidepool.broker.backup.take import HasMore, keeps_the_ledger
+    from tidepool.broker.backup.take import keeps_the_ledger
     from tidepool.node.running import locked
 
     broker = Folder.load(directory, Role.BROKER)
@@ -69,7 +107,7 @@ def rotate(directory: Path, backups: Path) -> None:
         try:
             _take(broker, backups / LATEST, reserve=reserve)
         except HasMore:
-            note(f"The last backup has something that the pool lacks. It is kept as {backups / PREVIOUS}.")
+            note(f"The last backup cannot be brought up to date. It is kept as {backups / PREVIOUS}.")
             begin_anew(backups)
         except DamagedBackup:
             note(f"Warning: The last backup was damaged, and is taken again. Check the disk of {backups}.")
@@ -80,13 +118,18 @@ def rotate(directory: Path, backups: Path) -> None:
 
 
 def _take(broker: Folder, place: Path, set_aside: Path | None = None, reserve: int = 0) -> None:
+    import uvloop
+
     from tidepool.broker.backup.folder import BackupFolder
-    from tidepool.broker.backup.set_aside import back_up_set_aside
-    from tidepool.broker.backup.take import take_backup
+    from tidepool.broker.backup.set_aside import back_up_set_aside, ledger_set_aside
+    from tidepool.broker.backup.take import read_ledger, take_backup
+    from tidepool.broker.core.accounts.backup_key import backup_key_in
+    from tidepool.broker.core.schema import LedgerRows
     from tidepool.broker.last_backup import note_backup
     from tidepool.node.running import locked
 
-    target = BackupFolder(place, reserve)
+    records = ledger_set_aside(set_aside) if set_aside else uvloop.run(read_ledger(broker))
+    target = BackupFolder(place, reserve, backup_key_in(LedgerRows(records)))
     with writing_in(place):
         target.prepare()
     with target.written_as_its_owner(), locked(place, "Another backup"), target.left_to_its_owner():
@@ -95,7 +138,7 @@ def _take(broker: Folder, place: Path, set_aside: Path | None = None, reserve: i
                 summary = _run(back_up_set_aside(broker, set_aside, target))
         else:
             summary = _run(take_backup(broker, target))
-        click.echo(f"Backed up {_described(summary)}.")
+        click.echo(f"Backed up {_described(summary)}{', encrypted' * target.is_encrypted}.")
     if not set_aside:
         note_backup(broker.data, place, summary.taken_at)
     _fail_if_lacking(summary)
@@ -103,12 +146,13 @@ def _take(broker: Folder, place: Path, set_aside: Path | None = None, reserve: i
 
 @backup.command()
 @_backup
-def verify(place: Path) -> None:
+@_key
+def verify(place: Path, key: bytes | None = None) -> None:
     """Check every byte of a backup against its hashes."""
     from tidepool.broker.backup.folder import BackupFolder
     from tidepool.broker.backup.restore import verify_backup
 
-    summary = _run(verify_backup(BackupFolder(place)))
+    summary = _run(verify_backup(BackupFolder(place, key=key)))
     click.echo(f"It is {'as it was taken' if summary.lost else 'whole'}: {_described(summary)}.")
     _fail_if_lacking(summary)
 
@@ -129,6 +173,7 @@ def verify(place: Path) -> None:
     is_flag=True,
     help="Revoke all users' and join tokens, in case any has leaked.",
 )
+@_key
 @service_option
 def restore(
     place: Path,
@@ -137,6 +182,7 @@ def restore(
     backup_only: bool,
     revoke_tokens: bool,
     service: bool,
+    key: bytes | None = None,
 ) -> None:
     """Make DIR a lone broker's folder from a backup.
 
@@ -149,7 +195,7 @@ def restore(
 
     if backup_only and salvage:
         raise click.UsageError("--backup-only reads no folder, so leave out --salvage.")
-    source, directory = BackupFolder(place), directory.absolute()
+    source, directory = BackupFolder(place, key=key), directory.absolute()
     with making(Role.BROKER, directory, service):
         olds = _old_folders(source, directory, salvage)
         summary = _run(
@@ -175,7 +221,8 @@ def restore(
 @backup.command()
 @_backup
 @directory_argument
-def merge(place: Path, directory: Path) -> None:
+@_key
+def merge(place: Path, directory: Path, key: bytes | None = None) -> None:
     """Bring back the jobs of a broker that was given up and revoked.
 
     BACKUP is from `take --set-aside` on that broker. DIR is a current broker's folder. Stop it first.
@@ -186,7 +233,7 @@ def merge(place: Path, directory: Path) -> None:
 
     broker = Folder.load(directory, Role.BROKER)
     with locked(directory, "The broker"):
-        summary = _run(merge_backup(BackupFolder(place), broker))
+        summary = _run(merge_backup(BackupFolder(place, key=key), broker))
     click.echo(f"Read {_described(summary)}. Start {broker.name}, and the pool takes in those that it lost.")
 
 

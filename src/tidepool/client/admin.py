@@ -15,6 +15,7 @@ from tidepool.model.access import (
     MAX_NEW_USERS,
     AuditEntry,
     AuditQuery,
+    BackupKeyRequest,
     GroupRequest,
     GroupView,
     NewUser,
@@ -78,6 +79,10 @@ class Admin:
     ) -> UserView:
         """Make the user, or change the settings that are given. An empty `group` or `mail` is none."""
         return self._call(routes.SET_USER, UserRequest(name, admin, shares, quota, group, mail))
+
+    def set_backup_key(self, key: bytes, *, replace: bool = False) -> None:
+        """Every broker then encrypts its backups, and none can be restored without that key."""
+        self._call(routes.SET_BACKUP_KEY, BackupKeyRequest(key, replace))
 
     def providers(self) -> Providers:
         return self._call(routes.PROVIDERS, Nothing())

@@ -11,6 +11,7 @@ from tidepool.model.limits import MAX_PAGE, MAX_SECONDS
 from tidepool.model.views import Request, UserView
 
 THE_POOL = "the pool"  # the actor of what nobody asked for. No user or node can have this name.
+BACKUP_KEY_BYTES = 32
 MAX_NEW_USERS = 1_000  # in one request
 
 Secret: TypeAlias = Annotated[str, Meta(min_length=22, max_length=200)]
@@ -65,6 +66,11 @@ class NewUsersRequest(Request, frozen=True):
     expires_in: Lifetime | None = None
 
 
+class BackupKeyRequest(Request, frozen=True):
+    key: Annotated[bytes, Meta(min_length=BACKUP_KEY_BYTES, max_length=BACKUP_KEY_BYTES)]
+    replace: bool = False
+
+
 class GroupRequest(Request, frozen=True):
     name: GroupName
     shares: int
@@ -97,6 +103,7 @@ class Act(StrEnum):
     POOL_IMAGE = "pool.image"
     POOL_CONTAINER = "pool.container"
     POOL_NOTIFY = "pool.notify"
+    POOL_BACKUP_KEY = "pool.backup-key"
     POOL_RECOVER = "pool.recover"
     ORIGIN_ALLOW = "origin.allow"
     ORIGIN_REMOVE = "origin.remove"

@@ -12,6 +12,7 @@ class Format(Enum):
     COPY_STORE = ("copy store", 3, 1)
     MANIFEST = ("checkpoint manifest", 1)
     BACKUP = ("backup", 1)
+    ENCRYPTED_BACKUP = ("backup", 2)
     WIRE = ("wire", 1)
 
     def __init__(self, label: str, version: int, oldest: int | None = None) -> None:

@@ -11,6 +11,7 @@ from msgspec import Meta, Struct
 from tidepool.model.access import (
     AuditPage,
     AuditQuery,
+    BackupKeyRequest,
     GroupRequest,
     Groups,
     GroupView,
@@ -294,6 +295,7 @@ REMOVE_DATASET = Route("DELETE", _DATASET, Nothing, DatasetView, "Stop keeping i
 ORIGINS = Route("GET", "/v1/origins", Nothing, Origins, "List the addresses that the pool may fetch")
 ALLOW_ORIGIN = Route("POST", "/v1/origins", AllowedOrigin, Origins, "Add one", admin=True)
 REMOVE_ORIGIN = Route("POST", "/v1/origins/remove", AllowedOrigin, Origins, "Remove one", admin=True)
+SET_BACKUP_KEY = Route("POST", "/v1/backup-key", BackupKeyRequest, Nothing, "Encrypt backups", admin=True)
 PROVIDERS = Route("GET", "/v1/providers", Nothing, Providers, "List the providers of sign-ins", admin=True)
 ADD_PROVIDER = Route("POST", "/v1/providers", Provider, Providers, "Add or replace one", admin=True)
 REMOVE_PROVIDER = Route("POST", "/v1/providers/remove", ProviderName, Providers, "Remove one", admin=True)

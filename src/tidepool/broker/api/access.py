@@ -8,7 +8,16 @@ from msgspec.structs import asdict, replace
 
 from tidepool.broker.core import BrokerCore
 from tidepool.model import routes
-from tidepool.model.access import Act, Me, NewUsersRequest, Tokens, TokenView, hash_token, id_of
+from tidepool.model.access import (
+    Act,
+    BackupKeyRequest,
+    Me,
+    NewUsersRequest,
+    Tokens,
+    TokenView,
+    hash_token,
+    id_of,
+)
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import TokenId, UserName
 from tidepool.model.routes import BatchAnswer, Nothing, Route, TokenRequest
@@ -87,6 +96,12 @@ def add_provider(core: BrokerCore, _user: UserName, _subject: str, provider: Pro
     core.old_brokers.require_none("Signing in")
     check_private_way(provider.issuer)
     return core.sign_ins.add(provider)
+
+
+def set_backup_key(core: BrokerCore, _user: UserName, _subject: str, request: BackupKeyRequest) -> Nothing:
+    core.old_brokers.require_none("An encrypted backup")
+    core.backup_key.set(request)
+    return Nothing()
 
 
 def tokens(core: BrokerCore, _user: UserName, _subject: str, _request: Nothing) -> Tokens:

@@ -294,6 +294,7 @@ _change(routes.REMOVE_DATASET, lambda core, user, name, _: core.datasets.remove(
 _step(routes.ORIGINS, lambda core, *_: core.origins.view)
 _step(routes.ALLOW_ORIGIN, data.allow_origin)
 _step(routes.REMOVE_ORIGIN, data.remove_origin)
+_step(routes.SET_BACKUP_KEY, access.set_backup_key)
 _step(routes.PROVIDERS, lambda core, *_: core.sign_ins.view)
 _step(routes.ADD_PROVIDER, access.add_provider)
 _step(routes.REMOVE_PROVIDER, lambda core, _, __, request: core.sign_ins.remove(request.domain))

@@ -3,7 +3,6 @@
 import asyncio
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from functools import partial
-from pathlib import Path
 from typing import NamedTuple
 
 import aiohttp
@@ -100,14 +99,13 @@ class Reader:
 
     def __init__(
         self,
-        directory: Path,
+        disk: Disk,
         session: aiohttp.ClientSession,
         brokers: Mapping[str, Address],
         voters: Mapping[str, Address],
         salvaged_to: str = "",
-        reserve: int = 0,
     ) -> None:
-        self.disk = Disk(directory, reserve)
+        self.disk = disk
         self.found: dict[Need, Found] = {}
         self._replicas = Replicas(
             self.disk, VaultPeers("", lambda: brokers, Lines(session)), self._not_stored
@@ -139,8 +137,7 @@ class Reader:
         return bool(holes and then - now)
 
     def remove_others(self, needs: Iterable[Need]) -> None:
-        for namespace in set(self.disk.namespaces()) - {need.namespace for need in needs}:
-            self.disk.remove(namespace)
+        self.disk.keep_only({need.namespace for need in needs})
 
     async def trim(self, namespace: Namespace, needs: list[Need]) -> None:
         """Not if it has a hole, behind which anything may be wanted."""

@@ -14,6 +14,7 @@ from tidepool.broker.backup.summary import Summary, summarise
 from tidepool.broker.core.schema import Inputs, LedgerRows, Table
 from tidepool.broker.ledger.interface import Record
 from tidepool.broker.signer import Signer
+from tidepool.broker.vault.disk import Disk
 from tidepool.broker.vault.namespace import Section
 from tidepool.model.ids import JobId
 from tidepool.model.job import Output
@@ -24,7 +25,10 @@ async def account_for_files(
     records: list[Record], vault: Path, backup: Backup, backed_up: Inventory
 ) -> tuple[list[Record], Summary]:
     """What the backup lacked too is left as it was, since the pool had already lost that."""
-    async with aiohttp.ClientSession() as session, aclosing(Reader(vault, session, {}, {})) as reader:
+    async with (
+        aiohttp.ClientSession() as session,
+        aclosing(Reader(Disk(vault, 0), session, {}, {})) as reader,
+    ):
         inventory, warnings = Inventory(records, backup.pool_keys), list[str]()
         if lost := await _lost(reader, inventory.needs, but=set(backed_up.needs)):
             records, warnings = await _admit(records, lost, inventory, backed_up, reader, backup)

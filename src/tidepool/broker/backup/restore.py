@@ -199,7 +199,7 @@ def _as_its_owner(source: BackupFolder) -> Iterator[None]:
 async def _read_files(
     source: BackupFolder, backup: Backup, inventory: Inventory, copy_to: Disk | None
 ) -> Summary:
-    async with aiohttp.ClientSession() as session, aclosing(Reader(source.vault, session, {}, {})) as reader:
+    async with aiohttp.ClientSession() as session, aclosing(Reader(source.disk(), session, {}, {})) as reader:
         for error in (await reader.read(inventory.needs, copy_to)).values():
             raise error
         for need in inventory.needs:

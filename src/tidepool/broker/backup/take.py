@@ -16,7 +16,7 @@ from pathlib import Path
 import aiohttp
 
 from tidepool.broker.backup.files import Inventory, Reader, by_namespace
-from tidepool.broker.backup.folder import Backup, BackupFolder
+from tidepool.broker.backup.folder import Backup, BackupFolder, HasMore
 from tidepool.broker.backup.summary import Summary, summarise
 from tidepool.broker.core.schema import ONLY, Halt, LedgerRows, Table
 from tidepool.broker.ledger import cold
@@ -40,13 +40,6 @@ from tidepool.node.folder import Folder, Layout
 
 MOST_PASSES = 20
 STAMP_SECONDS = 4 * SITE_BEAT_SECONDS
-
-
-class HasMore(TidepoolError):
-    """The earlier backup has something that the pool lacks, so it is not brought up to date."""
-
-    def __init__(self, message: str) -> None:
-        super().__init__(Code.CONFLICT, message)
 
 
 async def take_backup(broker: Folder, target: BackupFolder) -> Summary:
@@ -79,7 +72,7 @@ async def _give_room_back(target: BackupFolder) -> None:
     sync_directory(target.path)  # so that no power cut brings an older ledger back
     kept = target.read() if target.is_complete else None
     needs = Inventory(kept.records, kept.pool_keys).needs if kept else []
-    async with aiohttp.ClientSession() as session, aclosing(Reader(target.vault, session, {}, {})) as reader:
+    async with aiohttp.ClientSession() as session, aclosing(Reader(target.disk(), session, {}, {})) as reader:
         reader.remove_others(needs)
         for namespace, its in by_namespace(needs).items():
             with suppress(TidepoolError, OSError):
@@ -97,13 +90,11 @@ async def _take(broker: Folder, target: BackupFolder) -> Summary:
     salvaged_to = "" if (broker.data / HAS_SALVAGE_FILE).exists() else keys.salvaged_to
     async with (
         client_session(client_context(files), broker.source_ip) as session,
-        aclosing(
-            Reader(target.vault, session, routes, its_voters, salvaged_to, reserve=target.reserve)
-        ) as reader,
+        aclosing(Reader(target.disk(), session, routes, its_voters, salvaged_to)) as reader,
     ):
         missed_before: set[Namespace] = set()
         for _ in range(MOST_PASSES):
-            taken_at, records = time.time(), await _read_ledger(broker)
+            taken_at, records = time.time(), await read_ledger(broker)
             read_at = time.monotonic()
             if records != cold.without_files(records):
                 records = with_checksum(await cold.whole(records, reader.read_ledger_file))
@@ -181,7 +172,7 @@ def keeps_the_ledger(broker: Folder) -> bool:
     return not broker.brokers or read_roster(broker).replicated
 
 
-async def _read_ledger(broker: Folder) -> list[Record]:
+async def read_ledger(broker: Folder) -> list[Record]:
     roster = read_roster(broker)
     if not keeps_the_ledger(broker):
         raise TidepoolError(

@@ -4,6 +4,7 @@ from collections.abc import Callable, Iterable
 from functools import partial
 
 from tidepool.broker.core.accounts.audit import Audit
+from tidepool.broker.core.accounts.backup_key import BackupKey
 from tidepool.broker.core.accounts.datasets import Datasets
 from tidepool.broker.core.accounts.groups import Groups
 from tidepool.broker.core.accounts.members import Members
@@ -91,6 +92,7 @@ class BrokerCore:
             queue.set_shares,
         )
         self.sign_ins = SignIns(ledger, outbox, audit, accounts, groups, signer)
+        self.backup_key = BackupKey(ledger, outbox, audit)
         self.callers = Callers(ledger, outbox, clock)
         members = self.members = Members(ledger, outbox, audit, tokens)
         directory = Directory(ledger, outbox, members.of_role(Role.HOST), members.drained)

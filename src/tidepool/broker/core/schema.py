@@ -66,6 +66,7 @@ class Table(StrEnum):
     DATASET = "dataset"  # owner/name: Dataset
     ORIGINS = "origins"  # Origins
     PROVIDER = "provider"  # its mail domain: Provider
+    BACKUP_KEY = "backup-key"  # bytes
     SUBMISSION = "submission"  # id: Submission
     JOB = "job"  # id: JobRecord, or nil for a task that was removed from its array
     NOTIFY = "notify"  # Destinations

@@ -389,6 +389,10 @@ class Disk:
                         sound.add(inode)
         self.searched.add(damage)
 
+    def keep_only(self, namespaces: Collection[Namespace]) -> None:
+        for namespace in set(self.namespaces()).difference(namespaces):
+            self.remove(namespace)
+
     def remove(self, namespace: Namespace) -> None:
         with self.census.collecting(namespace):  # what is left goes in the next round
             shutil.rmtree(self._folder(namespace).path, ignore_errors=True)

@@ -1,0 +1,35 @@
+# Encrypted backups, and why the pool's key still cannot be changed
+
+**Problem.** A backup holds the pool's keys and every user's files, and the manual says to copy it to another machine. Whoever found one owned the pool.
+
+## Where the key lives
+
+| Option | Verdict |
+|---|---|
+| A public key, so that no broker can read a backup | A backup is brought up to date by reading it, and damage is found that way. A broker has everything in the clear anyhow. |
+| A file in each broker's folder | A broker that joins later would take plain backups in silence. |
+| Derived from the pool's secret | It could never be changed. |
+| **In the ledger** | Chosen. One command covers every broker, now and later, and a restored pool keeps it. |
+
+It is not on by default. The key must be kept apart from both the brokers and the backups, which only a person can do, and a backup whose key died with the broker would be no backup.
+The client writes the key's file before the pool hears of it.
+
+## The files
+
+Encrypting only the ledger and the keys would have been twenty lines, and left every input and result readable.
+The vault's own packs verify and mend records by their plain headers, so they cannot hold ciphertext. The backup reads through a small subclass instead, with a file for each large blob and one growing file for a job's small ones.
+Names are keyed hashes, as paths would show users and job numbers, and digests would confirm a guessed file. A user's equal blobs are still hard links.
+
+One difference remains. A damaged length hides the rest of that job's small records, where a plain pack would find the next sound one. `verify` reports it, and the next `take` fetches them again.
+
+## Rotation was not built
+
+A thief of a plain backup has three things, and changing fewer than all would only look safe:
+
+| Stolen | What a change needs |
+|---|---|
+| The authority's key | A new authority with the same subject, signed by the old one, so that a host that was off can still verify a broker. Renewal already answers only for the key on record. But a running node cannot drop an authority from its TLS contexts, and every client file pins the old one. |
+| The pool's secret | It signs stamps, receipts and saves that hosts keep for weeks, and that a restore trusts. It also seeds etcd's authority, so the members must restart in step. And it is how a backup knows its pool. |
+| One broker's key | Revoking and joining again, which works today. |
+
+The second is the hard part: old signatures must stay good for what was really issued before the change, and for nothing that the thief signs afterwards. Nothing records which is which.
