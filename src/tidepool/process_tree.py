@@ -32,13 +32,22 @@ def cpu_seconds(pid: int) -> float:
 
 
 def children(pid: int) -> list[int]:
-    lists = (read(f"/proc/{pid}/task/{thread}/children") for thread in threads(pid))
+    return _children(pid, threads(pid))
+
+
+def _children(pid: int, its_threads: list[int]) -> list[int]:
+    lists = (read(f"/proc/{pid}/task/{thread}/children") for thread in its_threads)
     return [int(child) for listed in lists for child in listed.split()]
 
 
 def thread_statuses(pid: int) -> list[dict[str, str]]:
     statuses = (read_fields(f"/proc/{pid}/task/{thread}/status") for thread in threads(pid))
     return [status for status in statuses if status]
+
+
+def ids_of(thread: int) -> list[int]:
+    """In each namespace from ours inwards. None if it has gone."""
+    return list(map(int, read(f"/proc/{thread}/status").partition("\nNSpid:")[2].partition("\n")[0].split()))
 
 
 def living_thread(pid: int) -> int:
@@ -60,9 +69,14 @@ def _flags(status: dict[str, str]) -> int:
 
 def tree(root: int) -> list[int]:
     """The root and its descendants, parents first."""
-    found = [root]
-    for pid in found:
-        found.extend(children(pid))
+    return list(threads_in_tree(root))
+
+
+def threads_in_tree(root: int) -> dict[int, list[int]]:
+    found, pids = {}, [root]
+    for pid in pids:
+        found[pid] = threads(pid)
+        pids += _children(pid, found[pid])
     return found
 
 

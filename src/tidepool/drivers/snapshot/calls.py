@@ -6,6 +6,7 @@ finished under ptrace. A timed wait is restarted, and ended from here when its f
 
 import errno
 import os
+import re
 import struct
 import threading
 import time
@@ -36,6 +37,7 @@ _INTERRUPTED = (-errno.EINTR, _RESTART_FROM_BLOCK, mending.RESTART_IF_ASKED, men
 _SEEN = 1 << 32
 _MASK_ARGUMENTS = {130: 0, 271: 3, 281: 4, 441: 4}  # of sigsuspend, ppoll and the two epoll_pwaits
 _PSELECT = 270
+_PENDING = re.compile(r"\nS(?:ig|hd)Pnd:\t(\w+)")
 _IN_VIEW = (*OPENS, 65, 220, 243)  # and semop, semtimedop and mq_timedreceive
 _RETURN_SECONDS, _RETURN_CPU_NANOSECONDS = 2.0, 5_000_000  # for a thread to be back in such a call
 _MOST_LOOKS = 16
@@ -409,11 +411,8 @@ class Calls:
         """
         found, missing = {}, set(sought)
         for _ in range(_MOST_LOOKS):
-            for pid in process_tree.tree(self._init)[1:]:
-                found[pid] = {
-                    int(status["NSpid"].split()[-1]): int(status["Pid"])
-                    for status in process_tree.thread_statuses(pid)
-                }
+            for pid, threads in list(process_tree.threads_in_tree(self._init).items())[1:]:
+                found[pid] = {ids[-1]: ids[0] for ids in map(process_tree.ids_of, threads) if ids}
                 missing.difference_update(found[pid])
             if not missing:
                 break
@@ -474,8 +473,8 @@ def _cpu_time(thread: int) -> int:
 
 
 def _pending(thread: int) -> int:
-    status = process_tree.read_fields(f"/proc/{thread}/status")
-    return int(status.get("SigPnd", "0"), 16) | int(status.get("ShdPnd", "0"), 16)
+    own, shared = _PENDING.findall(process_tree.read(f"/proc/{thread}/status")) or "00"
+    return int(own, 16) | int(shared, 16)
 
 
 def _mask_of_call(thread: int, registers: list[int]) -> int:

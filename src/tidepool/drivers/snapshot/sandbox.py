@@ -3,9 +3,11 @@
 import asyncio
 import os
 import signal
+import time
 from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
+from math import inf
 from pathlib import Path
 
 from tidepool import process_tree
@@ -31,6 +33,7 @@ from tidepool.model.process_limits import ProcessLimits
 
 ANSWER_SECONDS = 300.0  # part of a dump runs in the job, at its idle priority
 HUNG_SECONDS = 270.0  # see engine/edits/hooks.h
+UNWATCHED_SECONDS = 5.0  # of a pause, in which a job cannot grow, and to measure it would take the cores
 _WAS_ENDING = "Zombies with threads"  # process 1 declines those itself, unless they have since ended
 _AT_A_FIFO = "A process is waiting to open a FIFO, and %s. That passes once the other end is opened."
 _HUNG = Outcome(Cause.LOST, detail="a snapshot hung, and was given up")
@@ -47,7 +50,7 @@ class SnapshotSandbox(Life[SnapshotRun]):
         self._host_name = ""
         self._due = False
         self._frozen: Frozen | None = None
-        self._is_held = False
+        self._is_held, self._pause_began = False, -inf
         self._calls: Calls | None = None
         self._host_files = HostFiles(
             launch.scratch / "control" / "host", launch.spec.env, bool(launch.container)
@@ -99,7 +102,7 @@ class SnapshotSandbox(Life[SnapshotRun]):
             await self._ask("resume")
             await self._with_calls(Calls.unpark)
         await asyncio.to_thread(self._memory.release)
-        self._safe_point = None
+        self._safe_point, self._pause_began = None, -inf
         self.set_due(self._due)
 
     @property
@@ -134,6 +137,7 @@ class SnapshotSandbox(Life[SnapshotRun]):
         except OSError as error:
             return "failed", str(error)
         await self._with_calls(Calls.before_dump)
+        self._pause_began = time.monotonic()
         kind, text = await self._ask("dump")
         if kind == "waiters":
             reason = await self._with_calls(Calls.find_fifos)
@@ -141,6 +145,7 @@ class SnapshotSandbox(Life[SnapshotRun]):
             text = _AT_A_FIFO % reason if reason else text
         self._is_held = kind == "held"
         if not self._is_held:
+            self._pause_began = -inf
             await self._with_calls(Calls.unpark)
         elif (calls := self._calls) and (init := self._init()):
             try:
@@ -313,7 +318,8 @@ class SnapshotSandbox(Life[SnapshotRun]):
     def _look_over(self, run: SnapshotRun, limits: Watch) -> Outcome | None:
         """In mid-restore, pages may be in two places."""
         if self._started.is_set():
-            return limits.check(run.pids())
+            is_pausing = time.monotonic() - self._pause_began < UNWATCHED_SECONDS
+            return limits.check_host() if is_pausing else limits.check(run.pids())
         pending = process_tree.read_fields(f"/proc/{run.init}/status").get("ShdPnd", "0")
         was_paused = self._restores and process_tree.has_signal(pending, signal.SIGCONT)
         return _PAUSED if was_paused else limits.check_host() or self._check_progress(run)

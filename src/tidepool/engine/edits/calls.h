@@ -4,6 +4,7 @@
  * The agent takes over once CRIU has ended, after a failure too. See drivers/snapshot/calls.py.
  */
 #include <sched.h>
+#include <sys/prctl.h>
 #include <sys/socket.h>
 #include <sys/syscall.h>
 #include <sys/user.h>
@@ -84,6 +85,16 @@ static int sleeps_in(int thread, unsigned long arguments[2])
 	return sscanf(text, "%d %lx %lx", &number, &arguments[0], &arguments[1]) == 3 ? number : -1;
 }
 
+static char *stat_field(int thread, char text[2048], int number)
+{
+	char *at;
+
+	text[max(read_proc(thread, "stat", text, 2047, 0), 0L)] = 0;
+	for (at = strrchr(text, ')'); at && number > 2; number--)
+		at = strchr(at + 1, ' ');
+	return at ? at + 1 : "";
+}
+
 /* After SIGCONT or a suspend. The kernel keeps the call's arguments, but not its number. */
 static long resumed_call(int thread, long first_argument)
 {
@@ -109,42 +120,54 @@ static bool last_run(int thread, long *nanoseconds, long *sleeps)
 	return (at = strstr(at, "\nnr_voluntary_switches")) && sscanf(at, "%*[^:]: %ld", sleeps) == 1 && milli;
 }
 
-/* Most waits do not say how much of their time is left. That clock may run slow, but never fast. */
-static long time_asleep(int thread, long *sleeps)
+static long monotonic_time(void)
 {
-	char text[1024] = {}, *at;
-	long then, now = 0, ours;
-	cpu_set_t any, one;
+	struct timespec now;
 
-	if (!last_run(thread, &then, sleeps) || sched_getaffinity(0, sizeof(any), &any))
+	clock_gettime(CLOCK_MONOTONIC, &now);
+	return now.tv_sec * 1000000000 + now.tv_nsec;
+}
+
+/* Only a thread that runs there can read it. Zero if that fails. */
+static long clock_of_cpu(int cpu)
+{
+	cpu_set_t any, one;
+	long now, sleeps;
+
+	if (sched_getaffinity(0, sizeof(any), &any))
 		return 0;
-	read_proc(thread, "stat", text, sizeof(text) - 1, 0);
-	at = strrchr(text, ')');
-	for (int field = 2; at && field < CPU_FIELD; field++)
-		at = strchr(at + 1, ' ');
 	CPU_ZERO(&one);
-	if (at)
-		CPU_SET(atoi(at), &one);
-	if (sched_setaffinity(0, sizeof(one), &one) || !last_run(getpid(), &now, &ours))
+	CPU_SET(cpu, &one);
+	if (sched_setaffinity(0, sizeof(one), &one) || !last_run(getpid(), &now, &sleeps))
 		now = 0;
 	sched_setaffinity(0, sizeof(any), &any);
-	return now > then ? (now - then) - (now - then) / CLOCK_SLEW : 0;
+	return now;
+}
+
+/*
+ * Most waits do not say how much of their time is left. A CPU's clock may run slow, but never fast.
+ * One reading of it serves for all the threads that were asleep by then.
+ */
+static long time_asleep(int thread, long *sleeps)
+{
+	static struct reading { long clock, made_at; } readings[CPU_SETSIZE], *it;
+	long then, slept;
+	unsigned cpu;
+
+	if (!last_run(thread, &then, sleeps) || (cpu = atoi(stat_field(thread, (char[2048]){}, CPU_FIELD))) >= CPU_SETSIZE)
+		return 0;
+	if ((it = readings + cpu)->clock <= then)
+		it->clock = clock_of_cpu(cpu), it->made_at = monotonic_time();
+	if (it->clock <= then)
+		return 0;
+	slept = it->clock - then;
+	return slept - slept / CLOCK_SLEW + monotonic_time() - it->made_at;
 }
 
 /* Those whose timeouts would begin anew, as in drivers/sandbox/freezer/timeouts.py. Most of a futex's do not. */
 static bool may_be_timed(int number, unsigned long arguments[2])
 {
 	return number == SYS_futex ? !(arguments[1] & 0x7f) : number >= 0 && number != SYS_wait4 && number != SYS_pause;
-}
-
-static char *stat_field(int thread, char text[2048], int number)
-{
-	char *at;
-
-	text[max(read_proc(thread, "stat", text, 2047, 0), 0L)] = 0;
-	for (at = strrchr(text, ')'); at && number > 2; number--)
-		at = strchr(at + 1, ' ');
-	return at ? at + 1 : "";
 }
 
 /* A parent's wait for a stop clears the code that Linux shows from 5.17. See stops.h. */
@@ -442,6 +465,7 @@ static pid_t wait_and_park(pid_t thread, int *status, int flags, struct rusage *
 
 static int begin_parking(void)
 {
+	prctl(PR_SET_TIMERSLACK, 1); /* or each nap of `gather` would be 50 microseconds longer */
 	compel_before_interrupt = before_interrupt, compel_wait = wait_and_park;
 	sigaction(SIGCHLD, &(struct sigaction){ .sa_handler = collect_dead_siblings, .sa_flags = SA_RESTART | SA_NOCLDSTOP }, NULL);
 	parked_file = openat(get_service_fd(IMG_FD_OFF), PARKED_FILE, O_WRONLY | O_CREAT | O_TRUNC, 0600);

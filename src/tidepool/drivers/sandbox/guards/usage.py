@@ -50,9 +50,11 @@ def check_memory(pids: list[int], launch: Launch) -> Outcome | None:
         shared = max(shared - files, 0)
         if launch.memory_room and file != "status":  # the directory may have grown since it was measured
             shared = sum(map(_shared_without_files, _address_spaces(pids)))
-        used = launch.use.memory = private + max(shared + detached, segments)
-        if used <= limit:
-            return None
+        if (used := private + max(shared + detached, segments)) <= limit:
+            break
+    launch.use.memory = used  # only now, as a capture may make room by it at any moment
+    if used <= limit:
+        return None
     detail = f"used {used // MIB} MB of memory, over its limit of {limit // MIB} MB"
     return Outcome(Cause.MEMORY_LIMIT, detail=detail, used=max(used, launch.limits.memory + 1))
 

@@ -78,7 +78,7 @@ class Watch:
         """Whether the host has done something to the job that process 1 cannot see."""
         if time.clock_gettime(time.CLOCK_BOOTTIME) - time.monotonic() > self._slept + LEAST_SLEEP_SECONDS:
             return SUSPENDED
-        if any(sleeper.was_woken(str(init)) for init in self._launch.use.pids()[:1]):
+        if (init := self._launch.use.init()) and sleeper.was_woken(str(init)):
             return FROZEN
         if self._disk_errors.are_new():
             return DISK_ERROR

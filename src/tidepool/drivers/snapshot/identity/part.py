@@ -34,7 +34,7 @@ _LEAST_SHIFT = (
 
 
 class Identity(Part):
-    name = "identity"
+    name, saves_early = "identity", True
 
     def __init__(self, has_container: bool) -> None:
         if has_container:
@@ -98,18 +98,16 @@ class Identity(Part):
             "allowance": self._allowance() if self._hides_allowance else None,
             "ticks": self.shim.ticks(),
             "raw_lead": None if self.raw_shift is None else _raw_lead() + self.raw_shift,
-            "tasks": tasks.measure(self.shim, [each.pid for each in job.everyone]),
             "devices": saver.devices,
             "files": sorted(map(os.fsdecode, used.files)),
             "folders": sorted(map(os.fsdecode, used.folders)),
             "reserved": sorted(used.reserved),
         }
-        loose = saver.describe(used.files)
-        self._walked = self._walker.begin(lambda: saver.save(loose, used.folders))
+        self._walked = self._walker.begin(lambda: saver.save(saver.describe(used.files), used.folders))
 
     def save(self, job: Job) -> "Any":
         self._finish_walk()
-        return self._record
+        return self._record | {"tasks": tasks.measure(self.shim, [each.pid for each in job.everyone])}
 
     def release(self) -> None:
         with suppress(OSError):  # the snapshot was given up, and the job has gone on changing its files

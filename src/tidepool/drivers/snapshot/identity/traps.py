@@ -18,7 +18,7 @@ from tidepool.drivers.snapshot.identity.places import Places
 from tidepool.drivers.snapshot.identity.shim import Shim
 from tidepool.drivers.snapshot.identity.worker import Worker
 from tidepool.drivers.snapshot.init import refusals
-from tidepool.drivers.snapshot.init.job import fields
+from tidepool.drivers.snapshot.init.job import Fields
 from tidepool.drivers.snapshot.layout import DIVERTER
 
 TYPE_CHECKING = False  # importing `typing` would slow every start
@@ -194,8 +194,8 @@ def _pass_on_its_end(thread: int) -> None:
         pass
 
 
-def _status_of(thread: int) -> dict[str, str]:
-    return fields(f"/proc/{thread}/status")
+def _status_of(thread: int) -> Fields:
+    return Fields(f"/proc/{thread}/status")
 
 
 def _has_gone(listener: int, call: int) -> bool:

@@ -4,7 +4,7 @@ import os
 import resource
 
 from tidepool.drivers.sandbox.init.supervision import hint_at_memory
-from tidepool.drivers.snapshot.init.job import Job, Process, fields, ids_in, read, write
+from tidepool.drivers.snapshot.init.job import Fields, Job, Process, ids_in, read, write
 from tidepool.drivers.snapshot.init.part import Part, passing
 from tidepool.drivers.snapshot.layout import REAPER_PID
 
@@ -42,7 +42,7 @@ class Confinement(Part):
     def _confine(self, process: Process) -> None:
         nice = min(os.nice(0) + self._nice, 19)
         for thread in process.threads:
-            status = fields(f"/proc/{process.pid}/task/{thread}/status")
+            status = Fields(f"/proc/{process.pid}/task/{thread}/status")
             if any(int(status[name], 16) for name in _CAPABILITIES) or status["State"][0] != "t":
                 raise PermissionError(f"{process.name} would have capabilities")
             if os.getpriority(os.PRIO_PROCESS, thread) < nice:
@@ -59,9 +59,7 @@ class Confinement(Part):
 def limits_needed(job: Job) -> str:
     """Of a host that restores it: its open files and its stack. See engine/edits/limits.toml."""
     highest = max((each.number for process in job.living for each in process.descriptors), default=0)
-    stacks = (
-        read(f"/proc/{each.pid}/limits").partition("Max stack size")[2].split()[0] for each in job.living
-    )
+    stacks = (each.limits.partition("Max stack size")[2].split(None, 1)[0] for each in job.living)
     return f"{highest + 1 + _ENGINES_DESCRIPTORS} {max(map(int, filter(str.isdigit, stacks)), default=0)}"
 
 
@@ -109,6 +107,6 @@ def _identity(path: str) -> "tuple[int, int]":
 def _mount(link: str) -> str:
     handle = os.open(link, os.O_PATH)
     try:
-        return fields(f"/proc/self/fdinfo/{handle}")["mnt_id"]
+        return Fields(f"/proc/self/fdinfo/{handle}")["mnt_id"]
     finally:
         os.close(handle)

@@ -9,7 +9,7 @@ from operator import methodcaller
 from tidepool.drivers.sandbox.init.seccomp import checked
 from tidepool.drivers.sandbox.init.supervision import signal
 from tidepool.drivers.snapshot import layout
-from tidepool.drivers.snapshot.init.job import Job, fields, read
+from tidepool.drivers.snapshot.init.job import Fields, Job, read
 from tidepool.drivers.snapshot.init.privileges import hide
 
 TYPE_CHECKING = False  # importing `typing` would slow every start
@@ -47,8 +47,8 @@ def _continue_reaper() -> None:
     """CRIU puts back any stop that it finds, even one from a pause of the host that has since ended."""
     status = f"/proc/{layout.REAPER_PID}/status"
     try:  # in this order, as a pending stop may take effect between the looks
-        is_pending = int(fields(status)["ShdPnd"], 16) >> signal.SIGSTOP - 1 & 1
-        if is_pending or fields(status)["State"][0] == "T":
+        is_pending = int(Fields(status)["ShdPnd"], 16) >> signal.SIGSTOP - 1 & 1
+        if is_pending or Fields(status)["State"][0] == "T":
             os.kill(layout.REAPER_PID, signal.SIGCONT)
     except (FileNotFoundError, ProcessLookupError):
         pass
@@ -63,9 +63,22 @@ class Criu:
     def run(
         self, words: "list[str]", passed: "list[int]", stages: "dict[str, Callable[[Job], None]]"
     ) -> None:
-        """CRIU waits at each of those stages. If one raises, CRIU backs out and the exception goes on."""
+        """CRIU waits at each of those stages, but not for "after STAGE".
+
+        If one raises, CRIU backs out and the exception goes on.
+        """
+
+        def reach(stage: str) -> None:
+            nonlocal error
+            try:
+                if stage in stages and not error:
+                    stages[stage](job)
+            except Exception as raised:
+                error = raised
+
         ours, theirs = _socket.socketpair(_socket.AF_UNIX, _socket.SOCK_SEQPACKET)
-        error, has_job = None, False
+        error: Exception | None = None
+        has_job = False
         try:
             try:
                 pid = self._start(words, passed, theirs.fileno())
@@ -73,13 +86,10 @@ class Criu:
                 theirs.close()
             job = Job(self.image, self._scratch, pid)
             while stage := ours.recv(64).decode():
-                try:
-                    if stage in stages and not error:
-                        stages[stage](job)
-                except Exception as raised:
-                    error = raised
+                reach(stage)
                 has_job = stage == "seizing" or (has_job and stage != "let-go")
                 ours.send(b"n" if error else b"y")
+                reach(f"after {stage}")
         except ConnectionError:
             pass
         finally:

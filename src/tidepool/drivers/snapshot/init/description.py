@@ -10,7 +10,7 @@ import stat
 
 from tidepool.drivers.snapshot.identity.layout import CODE, CODE_SIZE, LOW_CODE
 from tidepool.drivers.snapshot.init.borrowing import Borrowed, unread
-from tidepool.drivers.snapshot.init.job import Descriptor, Job, Process, fields, read
+from tidepool.drivers.snapshot.init.job import Descriptor, Fields, Job, Process, read
 from tidepool.drivers.snapshot.init.nameless import DELETED, TOPS
 from tidepool.drivers.snapshot.init.part import Decline, Part
 from tidepool.drivers.snapshot.init.terminals import is_terminal
@@ -18,7 +18,7 @@ from tidepool.drivers.snapshot.layout import REHEARSAL
 
 TYPE_CHECKING = False  # importing `typing` would slow every start
 if TYPE_CHECKING:
-    from collections.abc import Iterator
+    from collections.abc import Callable, Iterator
 
     Facts = Iterator[tuple[str, object, object]]  # each one's kind, subject and value
     Described = dict[str, dict[str, dict[str, str]]]  # by kind, pid and subject
@@ -34,17 +34,17 @@ _OPTIONS = (_socket.SO_REUSEADDR, _socket.SO_REUSEPORT, _socket.SO_KEEPALIVE, _s
 
 
 class Description(Part):
-    name = "description"
+    name, saves_early = "description", True
 
     def __init__(self, output: "list[int]") -> None:
         self._output = output
         self._described: Described = {}
 
     def check(self, job: Job) -> None:
-        self._described = describe(job, self._output)
+        self._described = _fleeting(job, self._output)
 
     def save(self, job: Job) -> "Described":
-        return self._described
+        return _add(self._described, job, _steady)
 
     def release(self) -> None:
         self._described = {}
@@ -52,7 +52,8 @@ class Description(Part):
     def restore(self, job: Job, record: "Described | None") -> None:
         if not record:
             return
-        now = describe(Job(job.image, job.scratch, job.engine), self._output)  # other parts have changed it
+        afresh = Job(job.image, job.scratch, job.engine)  # other parts have changed it
+        now = _add(_fleeting(afresh, self._output), afresh, _steady)
         skipped = _UNREHEARSED if os.path.exists(f"{job.image}/{REHEARSAL}") else _OF_THE_HOST
         names = {str(each.pid): each.name for each in job.everyone}
         found = []
@@ -69,18 +70,34 @@ class Description(Part):
             raise Decline("; ".join(found[:2])[:600])
 
 
-def describe(job: Job, output: "list[int]") -> "Described":
-    described: Described = {}
-    firsts = {(its.st_dev, its.st_ino): f"output {at}" for at, its in enumerate(map(os.fstat, output))}
+def _add(described: "Described", job: Job, facts_of: "Callable[[Process], Facts]") -> "Described":
     for process in job.everyone[1:]:
-        for kind, subject, value in _of_process(process, firsts):
-            described.setdefault(kind, {}).setdefault(str(process.pid), {})[str(subject)] = ascii(value)
+        pid = str(process.pid)
+        for kind, subject, value in facts_of(process):
+            described.setdefault(kind, {}).setdefault(pid, {})[str(subject)] = ascii(value)
     return described
 
 
-def _of_process(process: Process, firsts: "dict[tuple[int, int], str]") -> "Facts":
-    pid, status = process.pid, process.status
-    numbers = ["", "", "", *read(f"/proc/{pid}/stat").rpartition(")")[2].split()]  # as proc(5) counts
+def _fleeting(job: Job, output: "list[int]") -> "Described":
+    """What CRIU disturbs while it dumps. The other guards have read the mappings by then."""
+
+    def facts_of(process: Process) -> "Facts":
+        pid, status = process.pid, process.status
+        if status["State"][0] == "Z":
+            return
+        for thread in process.threads:
+            its = status if thread == pid else Fields(f"/proc/{pid}/task/{thread}/status")
+            yield "thread", thread, its["Name"]
+            yield "signal mask", thread, its["SigBlk"]
+        for each in sorted(process.descriptors, key=lambda each: each.number):
+            yield from _of_descriptor(each, firsts)
+
+    firsts = {(its.st_dev, its.st_ino): f"output {at}" for at, its in enumerate(map(os.fstat, output))}
+    return _add({}, job, facts_of)
+
+
+def _steady(process: Process) -> "Facts":
+    pid, status, numbers = process.pid, process.status, process.numbers
     yield "family", pid, [status[name] for name in ("PPid", "NSpgid", "NSsid")]
     if status["State"][0] == "Z":
         yield "exit status", pid, int(numbers[52])
@@ -90,20 +107,14 @@ def _of_process(process: Process, firsts: "dict[tuple[int, int], str]") -> "Fact
     yield "setting", "umask", status["Umask"]
     for name in ("personality", "coredump_filter"):
         yield "setting", name, read(f"/proc/{pid}/{name}").strip()
-    yield from _of_name("cwd", os.readlink(f"/proc/{pid}/cwd"))
-    for line in read(f"/proc/{pid}/limits").splitlines()[1:]:
+    yield from _of_name("cwd", process.folder)
+    for line in process.limits.splitlines()[1:]:
         if "resident" not in line:  # which is ours
             yield "limit", line[4:26].strip(), line[26:].split()[:2]
     for timer in read(f"/proc/{pid}/timers").replace("ClockID", "").split("ID: ")[1:]:
         yield "timer", timer.split()[0], timer.split()[2]
-    for thread in process.threads:
-        its = fields(f"/proc/{pid}/task/{thread}/status")
-        yield "thread", thread, its["Name"]
-        yield "signal mask", thread, its["SigBlk"]
     yield "signal handling", pid, (status["SigIgn"], status["SigCgt"])
     yield from _of_mappings(process)
-    for each in sorted(process.descriptors, key=lambda each: each.number):
-        yield from _of_descriptor(each, firsts)
 
 
 def _of_name(subject: object, path: str) -> "Facts":

@@ -2,7 +2,7 @@
 
 import os
 
-from tidepool.drivers.snapshot.init.job import Job, fields, read
+from tidepool.drivers.snapshot.init.job import Fields, Job, read
 from tidepool.drivers.snapshot.init.snapshots import LAST_PID
 
 _ENGINES_PIDS = 2  # at least: it always tries out `ptrace` on a child
@@ -18,7 +18,7 @@ class DiskReads:
         if last_pid_at_freeze != before + _ENGINES_PIDS:
             self._era = os.urandom(8).hex()
         try:
-            total = sum(int(fields(f"/proc/{each.pid}/io")["read_bytes"]) for each in job.processes)
+            total = sum(int(Fields(f"/proc/{each.pid}/io")["read_bytes"]) for each in job.processes)
         except (OSError, KeyError):
             return ""
         return f"{self._era} {len(job.processes)} {total}"

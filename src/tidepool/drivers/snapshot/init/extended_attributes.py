@@ -25,7 +25,7 @@ _NAMED, _UNKNOWN_ID = (2, 8), b"\xff" * 4  # the tags of a list's entries for a 
 class ExtendedAttributes(Part):
     """Its record has each value in hexadecimal, by path and name."""
 
-    name = "extended_attributes"
+    name, saves_early = "extended_attributes", True
 
     def save(self, job: Job) -> "Record":
         found = _of_files()

@@ -7,8 +7,14 @@ from tidepool.drivers.snapshot.layout import REAPER_PID
 
 
 def read(path: str) -> str:
-    with open(path, "rb", buffering=0) as file:
-        return os.fsdecode(file.readall())
+    """A file object would take longer to make than this does."""
+    file, pieces = os.open(path, os.O_RDONLY), []
+    try:
+        while piece := os.read(file, 1 << 16):
+            pieces.append(piece)
+    finally:
+        os.close(file)
+    return os.fsdecode(b"".join(pieces))
 
 
 def write(path: str, value: object) -> None:
@@ -16,10 +22,23 @@ def write(path: str, value: object) -> None:
         file.write(str(value).encode())
 
 
-def fields(path: str) -> "dict[str, str]":
-    return {
-        name: value.strip() for name, _, value in (line.partition(":") for line in read(path).split("\n"))
-    }
+class Fields:
+    """A file of `Name: value` lines, of which only a few are ever wanted. Of two alike, the last counts."""
+
+    def __init__(self, path: str) -> None:
+        self._text = f"\n{read(path)}\n"
+
+    def __contains__(self, name: str) -> bool:
+        return f"\n{name}:" in self._text
+
+    def __getitem__(self, name: str) -> str:
+        if (at := self._text.rfind(f"\n{name}:")) < 0:
+            raise KeyError(name)
+        return self._text[at + len(name) + 2 : self._text.index("\n", at + 1)].strip()
+
+
+def numbers_of(pid: int) -> "list[str]":
+    return ["", "", "", *read(f"/proc/{pid}/stat").rpartition(")")[2].split()]
 
 
 def ids_in(path: str) -> "set[str]":
@@ -38,24 +57,38 @@ class Descriptor:
         return os.stat(self.path)
 
     @cached_property
-    def info(self) -> "dict[str, str]":
-        return fields(f"/proc/{self.pid}/fdinfo/{self.number}")
+    def info(self) -> Fields:
+        return Fields(f"/proc/{self.pid}/fdinfo/{self.number}")
 
 
 class Mapping:
     def __init__(self, line: str) -> None:
         addresses, self.rights, offset, device, inode, *path = line.split(maxsplit=5)
-        self.start, self.end = (int(each, 16) for each in addresses.split("-"))
-        self.device = os.makedev(*(int(each, 16) for each in device.split(":")))
+        (start, end), (major, minor) = addresses.split("-"), device.split(":")
+        self.start, self.end = int(start, 16), int(end, 16)
+        self.device = os.makedev(int(major, 16), int(minor, 16))
         self.offset, self.inode, self.path = int(offset, 16), int(inode), "".join(path)
 
 
 class Process:
     def __init__(self, pid: int) -> None:
         self.pid = pid
-        self.status = fields(f"/proc/{pid}/status")
+        self.status = Fields(f"/proc/{pid}/status")
         self.name = self.status["Name"]
         self.threads = [int(name) for name in os.listdir(f"/proc/{pid}/task")]
+
+    @cached_property
+    def numbers(self) -> "list[str]":
+        """Of its `stat`, as proc(5) counts them."""
+        return numbers_of(self.pid)
+
+    @cached_property
+    def limits(self) -> str:
+        return read(f"/proc/{self.pid}/limits")
+
+    @cached_property
+    def folder(self) -> str:
+        return os.readlink(f"/proc/{self.pid}/cwd")
 
     @cached_property
     def descriptors(self) -> "list[Descriptor]":
@@ -63,7 +96,7 @@ class Process:
 
     @cached_property
     def open_paths(self) -> "list[str]":
-        return [os.readlink(f"/proc/{self.pid}/cwd"), *(each.target for each in self.descriptors)]
+        return [self.folder, *(each.target for each in self.descriptors)]
 
     @cached_property
     def mappings(self) -> "list[Mapping]":

@@ -332,7 +332,7 @@ def _check_passed_files(job: Job) -> None:
     """A descriptor on its way through a socket is in no process, and so would pass every other guard."""
     for process in job.processes:
         for each in process.descriptors:
-            if each.target.startswith("socket:") and int(each.info.get("scm_fds", 0)):
+            if each.target.startswith("socket:") and "scm_fds" in each.info and int(each.info["scm_fds"]):
                 raise passing(f"{process.name} has descriptors to receive")
 
 

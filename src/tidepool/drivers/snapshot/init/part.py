@@ -25,6 +25,7 @@ class Part:
     """Any exception declines a snapshot, or fails a restore before the job has run."""
 
     name = ""  # of its record in the image, which later releases must still read
+    saves_early = False  # while CRIU dumps, since that disturbs nothing in its record
 
     def begin(self, environment: "dict[str, str]") -> None:
         """In every new sandbox, while process 1 has one thread and may still mount and unmount.
@@ -39,7 +40,7 @@ class Part:
         """Raises `Decline`. The job is frozen, and CRIU has yet to dump it."""
 
     def save(self, job: Job) -> "Any":
-        """Its record, as JSON can hold it. CRIU has written its files, and still holds the job."""
+        """Its record, as JSON can hold it. CRIU holds the job, and by default has written its files."""
 
     def release(self) -> None:
         """The job runs again, whether it was saved or not."""

@@ -48,26 +48,35 @@ class Snapshots:
             for part in self._parts:
                 part.check(job)
 
+        def save_early(job: Job) -> None:
+            early.update((part.name, json.dumps(part.save(job))) for part in self._parts if part.saves_early)
+
         def save(job: Job) -> None:
+            saved = (
+                f'"{part.name}": {early.get(part.name) or json.dumps(part.save(job))}'
+                for part in self._parts
+                if part.name
+            )
+            parts = ", ".join(saved)
             records = {
-                "parts": {part.name: part.save(job) for part in self._parts if part.name},
                 "command": self.command,
                 "output": [os.fstat(pipe).st_ino for pipe in self._output],
                 "output_sizes": [fcntl.fcntl(pipe, _GET_PIPE_SIZE) for pipe in self._output],
                 "last_pid": int(read(LAST_PID)),
                 "clocks": privileges.read_clocks(),
             }
-            write(f"{job.image}/{RECORDS}", json.dumps(records))
+            write(f"{job.image}/{RECORDS}", f'{{"parts": {{{parts}}}, {json.dumps(records)[1:]}')
             write(f"{job.image}/{HOST_NAME}", os.uname().nodename)
             hold(job)
 
         waiters = StirredWaiters(self._is_restored)
+        early: dict[str, str] = {}  # as JSON, which is slow to make for hundreds of processes
         try:
             for part in self._parts:
                 part.anticipate(self._criu.image)
             words = ["dump", "--tree", str(REAPER_PID), "--leave-running"]
-            stages = {"seizing": _prime_locks, "fifo-waiters": waiters.identify}
-            self._criu.run(words, [], {**stages, "frozen": check, "post-dump": save})
+            stages = {"seizing": _prime_locks, "fifo-waiters": waiters.identify, "frozen": check}
+            self._criu.run(words, [], {**stages, "after frozen": save_early, "post-dump": save})
         except Failed:
             explain_refusal()
             raise

@@ -3,12 +3,12 @@
 import os
 
 from tidepool.drivers.sandbox.init.seccomp import libc
-from tidepool.drivers.snapshot.init.job import Job, Process, fields, ids_in, read, write
+from tidepool.drivers.snapshot.init.job import Fields, Job, Process, ids_in, numbers_of, read, write
 from tidepool.drivers.snapshot.init.part import Part, lasting, passing
 from tidepool.drivers.snapshot.layout import REAPER_PID
 
 _KCMP, _FILES, _FOLDERS = 312, 2, 3
-_EXIT_SIGNAL, _SIGCHLD = 35, "17"
+_EXIT_SIGNAL, _SIGCHLD = 38, "17"
 
 
 class Tasks(Part):
@@ -23,14 +23,14 @@ class Tasks(Part):
             if os.stat(f"/proc/{process.pid}/fd").st_uid != os.getuid():
                 raise lasting(f"{process.name} has forbidden reading its memory")
             _check_program(process)
-            for thread in process.threads:
+            for thread in set(process.threads) - {process.pid}:
                 if any(
                     libc.syscall(_KCMP, process.pid, thread, kind, 0, 0) > 0 for kind in (_FILES, _FOLDERS)
                 ):
                     raise lasting(f"A thread of {process.name} has its own descriptors or working directory")
         for process in job.everyone[1:]:
             if process.status["State"][0] == "Z":
-                _check_zombie(process.name, _exit_signal(process.pid))
+                _check_zombie(process.name, process.numbers[_EXIT_SIGNAL])
             elif process.status["TracerPid"] != str(job.engine):
                 raise lasting(f"{process.name} has left the job's tree of processes")
 
@@ -50,7 +50,7 @@ class Tasks(Part):
 class Parents(Part):
     """A restore has an orphan adopted again, by whichever process above it collects orphans by then."""
 
-    name = "parents"
+    name, saves_early = "parents", True
 
     def save(self, job: Job) -> "dict[int, str]":
         return {each.pid: each.status["PPid"] for each in job.everyone[1:]}
@@ -85,7 +85,7 @@ class Forkers(Part):
 class TimerSlack(Part):
     """Its record has the nanoseconds of each thread that has chosen its own."""
 
-    name = "slack"
+    name, saves_early = "slack", True
 
     def save(self, job: Job) -> "dict[int, int]":
         threads = [1, *(thread for each in job.processes for thread in each.threads)]
@@ -101,7 +101,7 @@ class TimerSlack(Part):
 class CoreFilters(Part):
     """Its record has each process's choice of what a core dump holds. Java makes its own."""
 
-    name = "core_filters"
+    name, saves_early = "core_filters", True
 
     def save(self, job: Job) -> "dict[int, int]":
         return {each.pid: int(read(f"/proc/{each.pid}/coredump_filter"), 16) for each in job.processes}
@@ -117,7 +117,7 @@ def _check_program(process: Process) -> None:
         raise passing(f"The program of {process.name} is no longer executable")
     if os.readlink(program).startswith("/memfd:"):
         raise lasting(f"The program of {process.name} is a memfd")
-    if _exit_signal(process.pid) != _SIGCHLD:
+    if process.numbers[_EXIT_SIGNAL] != _SIGCHLD:
         raise lasting(f"{process.name} would not send SIGCHLD at its end")
     if not process.mappings[-1].end >> 32:
         raise lasting(f"{os.readlink(program)} is a 32-bit program")
@@ -131,19 +131,15 @@ def _check_zombie(name: str, exit_signal: str) -> None:
         raise passing(f"{name} has ended without SIGCHLD, and its parent has yet to wait for it")
 
 
-def _exit_signal(pid: int) -> str:
-    return read(f"/proc/{pid}/stat").rpartition(")")[2].split()[_EXIT_SIGNAL]
-
-
 def explain_refusal() -> None:
     """Raises `Decline` for what CRIU gives up on while it freezes the job, and so before any `check`."""
     if not os.path.exists(f"/proc/{REAPER_PID}"):
         raise lasting("The job has killed the parent of its command")
-    filters = _filters(fields(f"/proc/{REAPER_PID}/status"))
+    filters = _filters(Fields(f"/proc/{REAPER_PID}/status"))
     for pid in filter(str.isdigit, os.listdir("/proc")):
         try:
-            threads = [fields(f"/proc/{pid}/task/{each}/status") for each in os.listdir(f"/proc/{pid}/task")]
-            name, exit_signal = read(f"/proc/{pid}/comm").strip(), _exit_signal(int(pid))
+            threads = [Fields(f"/proc/{pid}/task/{each}/status") for each in os.listdir(f"/proc/{pid}/task")]
+            name, exit_signal = read(f"/proc/{pid}/comm").strip(), numbers_of(int(pid))[_EXIT_SIGNAL]
         except (FileNotFoundError, ProcessLookupError):
             continue
         for status in threads if int(pid) > REAPER_PID else ():
@@ -157,5 +153,5 @@ def explain_refusal() -> None:
                 _check_zombie(name, exit_signal)
 
 
-def _filters(status: "dict[str, str]") -> int:
+def _filters(status: Fields) -> int:
     return int(status["Seccomp_filters"])

@@ -12,7 +12,7 @@ import time
 
 from tidepool.drivers.snapshot.init.borrowing import Borrowed, unread
 from tidepool.drivers.snapshot.init.criu import Crashed
-from tidepool.drivers.snapshot.init.job import Descriptor, Job, read
+from tidepool.drivers.snapshot.init.job import Descriptor, Job
 from tidepool.drivers.snapshot.init.part import Part, passing
 
 _MASTER = os.makedev(5, 2)
@@ -50,10 +50,7 @@ class Terminals(Part):
                 self._texts[device] = [text.hex() for text in texts]
 
     def save(self, job: Job) -> "dict[str, list[str]]":
-        has_one = {
-            each: read(f"/proc/{each.pid}/stat").rpartition(")")[2].split()[4] != "0"
-            for each in job.processes
-        }
+        has_one = {each: each.numbers[7] != "0" for each in job.processes}
         sessions = {each.status["NSsid"] for each in job.processes if has_one[each]}
         with open(f"{job.image}/without-terminal", "wb") as file:  # for engine/edits/terminals.h
             for each in job.processes:

@@ -248,8 +248,5 @@ def _within(mappings: Spans, spans: Spans) -> Array:
 
 def _ids_here(init: int) -> dict[int, int]:
     """By the ids that the engine sees, which are those of process 1's namespace."""
-    own, *others = (
-        process_tree.read_fields(f"/proc/{pid}/status").get("NSpid", "").split()
-        for pid in process_tree.tree(init)
-    )
-    return {int(ids[len(own) - 1]): int(ids[0]) for ids in others if len(ids) == len(own) > 0}
+    own, *others = map(process_tree.ids_of, process_tree.tree(init))
+    return {ids[len(own) - 1]: ids[0] for ids in others if len(ids) == len(own) > 0}
