@@ -11,10 +11,11 @@
 #define PAGES_HUGE (2UL << 20)
 #define PAGES_LOCKED_IN_REHEARSAL (1UL << 20) /* a lock brings every page into being */
 #define PAGES_WATCHED_KB 2048 /* a process that shares less has it compared at every snapshot */
+#define PAGES_WATCHED_OWN_KB 32768 /* and one that has less of its own is read whole */
 #define PAGES_FEW_MAPPINGS 1000
 #define PAGES_LONGEST_SHARED (256UL << 30) /* every page of a shared mapping is asked about */
 
-enum { MAPPING_OF_FILE = 1, MAPPING_WHOLE = 2, MAPPING_PLAIN = 4, MAPPING_HERITABLE = 8 };
+enum { MAPPING_OF_FILE = 1, MAPPING_WHOLE = 2, MAPPING_PLAIN = 4, MAPPING_HERITABLE = 8, MAPPING_SMALL = 16 };
 enum { STEP_END, STEP_DATA, STEP_ZERO, STEP_DROP, STEP_OPEN };
 
 struct pages_request { uint64_t kind, id, device, pid, size; };
@@ -184,7 +185,7 @@ static int pages_give_process(int pid, struct vm_area_list *vmas, struct parasit
 	cleanup_free struct pages_source *mappings = xmalloc((vmas->nr + 1) * sizeof(*mappings));
 	struct vma_area *vma;
 	int count = 0, watch = -1;
-	unsigned long shared_kb = 0;
+	unsigned long shared_kb = 0, own_kb = 0;
 
 	if (!mappings)
 		return -1;
@@ -203,7 +204,7 @@ static int pages_give_process(int pid, struct vm_area_list *vmas, struct parasit
 		else if (e->status & VMA_FILE_PRIVATE)
 			flags = MAPPING_OF_FILE;
 		else if ((e->flags & ~MAP_NORESERVE) == (MAP_PRIVATE | MAP_ANONYMOUS))
-			flags = MAPPING_PLAIN | (is_dense(vma) ? MAPPING_WHOLE : 0);
+			flags = MAPPING_PLAIN | (is_dense(vma) ? MAPPING_WHOLE : 0) | (vma->stays_small ? MAPPING_SMALL : 0);
 		if (flags != MAPPING_WHOLE && !(e->flags & MAP_LOCKED))
 			flags |= MAPPING_HERITABLE;
 		mappings[count] = (struct pages_source){ e->start, e->end, flags, e->flags };
@@ -211,9 +212,12 @@ static int pages_give_process(int pid, struct vm_area_list *vmas, struct parasit
 			mappings[count] = (struct pages_source){ e->start, e->end, flags, vma->vmst->st_ino, vma->vmst->st_dev, (e->start - e->pgoff) | 1 };
 		if (flags & MAPPING_PLAIN)
 			shared_kb += vma->shared_kb;
+		if (flags & MAPPING_SMALL)
+			own_kb += vma->private_kb;
 		count++;
 	}
-	if ((shared_kb >= PAGES_WATCHED_KB && pages_make_watch(ctl, &watch)) || pages_give_mappings(pid, mappings, count, watch))
+	if (((shared_kb >= PAGES_WATCHED_KB || own_kb >= PAGES_WATCHED_OWN_KB) && pages_make_watch(ctl, &watch)) ||
+	    pages_give_mappings(pid, mappings, count, watch))
 		return -1;
 	list_for_each_entry(vma, &vmas->h, list) {
 		VmaEntry *e = vma->e;

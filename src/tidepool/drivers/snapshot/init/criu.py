@@ -68,6 +68,8 @@ class Criu:
         If one raises, CRIU backs out and the exception goes on.
         """
 
+        error: Exception | None = None
+
         def reach(stage: str) -> None:
             nonlocal error
             try:
@@ -77,7 +79,6 @@ class Criu:
                 error = raised
 
         ours, theirs = _socket.socketpair(_socket.AF_UNIX, _socket.SOCK_SEQPACKET)
-        error: Exception | None = None
         has_job = False
         try:
             try:

@@ -10,6 +10,7 @@ import threading
 import time
 from collections import defaultdict
 from contextlib import ExitStack
+from functools import partial
 from pathlib import Path
 from typing import NamedTuple
 
@@ -28,7 +29,7 @@ from tidepool.checkpoint.tables.spans import (
     size_of,
     union,
 )
-from tidepool.checkpoint.virtual_files import Extract, Pieces
+from tidepool.checkpoint.virtual_files import Extract, Pieces, Writes
 from tidepool.drivers.interface import Declined
 from tidepool.drivers.snapshot.identity.layout import CODE, CODE_SIZE, LOW_CODE
 from tidepool.drivers.snapshot.memory import index
@@ -62,7 +63,7 @@ class Collector(Server):
 
     def __init__(self, image: Path, writes: WriteWatch) -> None:
         self._writes = writes
-        self._offered: dict[str, int] = {}  # a userfaultfd for each process that shares much
+        self._offered: dict[str, int] = {}  # a userfaultfd for each process that has or shares much
         self._open, self._turn = ExitStack(), threading.Lock()
         self._is_closed, self._deadline = False, time.monotonic() + LONGEST_SECONDS
         self._spaces: dict[int, tuple[str, Space]] = {}
@@ -145,7 +146,7 @@ class Collector(Server):
 
     def _add_processes(self, spaces: dict[str, Space]) -> None:
         """The largest can share no more pages than the others do."""
-        kept, found = self._writes.recall(spaces), dict[str, tuple[Spans, Spans]]()
+        (kept, same), found = self._writes.recall(spaces), dict[str, tuple[Spans, Spans]]()
 
         def find(name: str, is_alone: bool = False) -> None:
             found[name] = spaces[name].find_pages(kept.get(name, Share()).elsewhere(), is_alone)
@@ -173,13 +174,20 @@ class Collector(Server):
             candidates[name] = space.memory, places
         shares = find_shares(candidates, kept)
         for name, space in spaces.items():
-            self._add_process(name, space, *found[name], shares[name], bases[name])
+            self._add_process(name, space, *found[name], shares[name], bases[name], same.get(name))
         self._writes.remember(spaces, shares, self._offered)
 
     def _add_process(
-        self, name: str, space: Space, sole: Spans, shared: Spans, share: Share, bases: Array
+        self,
+        name: str,
+        space: Space,
+        sole: Spans,
+        shared: Spans,
+        share: Share,
+        bases: Array,
+        same: Spans | None,
     ) -> None:
-        """`bases` has the first place of each mapping's family."""
+        """`bases` has the first place of each mapping's family. `same` is as `WriteWatch.recall` gives it."""
         mappings, places = space.mappings, space.mappings + bases[:, None]
         has_content, inheriting = meet(mappings, sole) | meet(mappings, shared), no_spans()
         is_of_file = space.flags & Flag.OF_FILE != 0
@@ -191,9 +199,16 @@ class Collector(Server):
             shared = union([shared], union([elsewhere % FAMILY_PAGES]))
         with_others, windows = pages_of(shared), []
         own = np.sort(np.concatenate([pages_of(sole), with_others]), kind="stable")
+        written = own if same is None else own[np.searchsorted(same.reshape(-1), own, "right") & 1 == 0]
+        is_watched = same is not None or name in self._offered
         for start, stop in equal_runs(own // WINDOW_PAGES):
             windows.append(window := int(own[start]) // WINDOW_PAGES)
-            first = window * WINDOW_PAGES
+            first, writes = window * WINDOW_PAGES, None
+            if is_watched:
+                its = written[slice(*np.searchsorted(written, [first, first + WINDOW_PAGES]))] - first
+                writes = Writes(
+                    self._writes.since, self._writes.now, its, partial(self._watch, name, space, first)
+                )
             self._extracts[file_name(name, window)] = Extract(
                 space.memory,
                 WINDOW_PAGES * PAGE,
@@ -201,6 +216,7 @@ class Collector(Server):
                 own[start:stop] - first,
                 self._ids[name],
                 with_others[with_others // WINDOW_PAGES == window] - first,
+                writes,
             )
         huge = (sole[sole[:, 1] - sole[:, 0] >= HUGE_PAGES] + np.array([HUGE_PAGES - 1, 0])) & -HUGE_PAGES
         self._index.processes[name] = index.Process(
@@ -213,6 +229,11 @@ class Collector(Server):
             over_files=index.encode(over_files),
             huge=index.encode(huge[huge[:, 0] < huge[:, 1]]),
         )
+
+    def _watch(self, name: str, space: Space, first: int, quiet: Spans) -> None:
+        with self._turn:
+            if not self._is_closed:
+                self._writes.watch(name, space, quiet + first)
 
     def _add_views(self, name: str, views: list[_View]) -> None:
         """Each page is read through the first mapping that has it."""

@@ -11,6 +11,7 @@ import time
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 from functools import cached_property
+from itertools import chain
 from math import inf
 
 from tidepool.checkpoint.capture.native import address
@@ -33,7 +34,8 @@ from tidepool.drivers.snapshot.memory.wire import Flag
 _PRESENT, _SWAPPED, _OF_FILE, _EXCLUSIVE = 0x80, 0x40, 0x20, 0x01
 _PAGEMAP_SCAN = 0xC0606610  # from Linux 6.7
 _SCAN = struct.Struct("12Q")
-_IS_WATCHED, _IS_WRITTEN, _IS_PRESENT, _IS_SWAPPED, _IS_ZERO_PAGE = 1, 2, 8, 16, 32
+_IS_WATCHED, _IS_WRITTEN, _IS_PRESENT, _IS_SWAPPED, _IS_ZERO_PAGE, _IS_HUGE = 1, 2, 8, 16, 32, 64
+_PROTECT_THEM = 1
 _REGIONS_AT_ONCE = 16384
 _LONG_PAGES = 2**14  # a longer mapping is first searched for the parts that are in use
 _READ_PAGES = 2**19
@@ -86,13 +88,16 @@ class Space:
         return in_order(sole), np.concatenate(shared)
 
     def unwritten(self, mappings: Spans) -> Spans:
-        """The pages in memory that a `WriteWatch` has protected, and that nothing has written since."""
-        wanted = _IS_WATCHED | _IS_PRESENT
-        return union(
-            spans
-            for start, stop in mappings.tolist()
-            for spans in self._scan(start * PAGE, stop * PAGE, _IS_WRITTEN, wanted)
-        )
+        """The pages in memory that a `WriteWatch` has marked, and that nothing has written since."""
+        return self._scan_all(union([mappings]), _IS_WRITTEN, _IS_WATCHED | _IS_PRESENT)
+
+    def protect(self, spans: Spans) -> None:
+        """Marks the small pages there that are in memory and watched."""
+        self._scan_all(spans, _IS_HUGE | _IS_ZERO_PAGE, _IS_WATCHED | _IS_PRESENT, _PROTECT_THEM)
+
+    def _scan_all(self, spans: Spans, unwanted: int, needed: int, flags: int = 0) -> Spans:
+        scans = (self._scan(start, stop, unwanted, needed, flags) for start, stop in (spans * PAGE).tolist())
+        return np.concatenate([no_spans(), *chain.from_iterable(scans)])
 
     def note_swap(self) -> None:
         """Before `mincore` is asked, as a page that it misses may be back before `has_swapped` is."""
@@ -152,13 +157,13 @@ class Space:
                 raise
             return None
 
-    def _scan(self, start: int, stop: int, unwanted: int, needed: int = 0) -> Iterator[Spans]:
+    def _scan(self, start: int, stop: int, unwanted: int, needed: int = 0, flags: int = 0) -> Iterator[Spans]:
         regions = np.empty((_REGIONS_AT_ONCE, 3), np.int64)
         count = len(regions)
         while count == len(regions) and start < stop:
             self._require_time()
             wanted = unwanted, unwanted | needed, _IS_PRESENT | _IS_SWAPPED, 0
-            question = _SCAN.pack(_SCAN.size, 0, start, stop, 0, address(regions), len(regions), 0, *wanted)
+            question = _SCAN.pack(_SCAN.size, flags, start, stop, 0, address(regions), count, 0, *wanted)
             count = fcntl.ioctl(self.pagemap, _PAGEMAP_SCAN, bytearray(question))
             yield regions[:count, :2] // PAGE
             start = int(regions[count - 1, 1])  # the kernel's own word for that can be too low

@@ -36,6 +36,7 @@ class Flag(IntFlag):
     WHOLE = 2  # all of its pages are saved, as of the vDSO
     PLAIN = 4  # anonymous, and like any other
     HERITABLE = 8  # a restore can hand its pages down through forks
+    SMALL = 16  # plain, and the kernel would give it no huge pages
 
 
 class Step(IntEnum):

@@ -1,7 +1,8 @@
-"""Remembers what forked processes share, so that a snapshot compares only what has been written since.
+"""Has the kernel note writes to pages, so that a snapshot reads and compares only what may have changed.
 
-From Linux 6.7 a userfaultfd can mark pages, and the kernel takes the mark off at any write. Only shared
-pages are marked, whose first write is a fault anyway. See journal/pause-by-shape.md.
+From Linux 6.7 a userfaultfd can mark pages, and the kernel takes the mark off at any write, for the price of
+a fault. Pages that forked processes share are marked, whose first write is a fault anyway, and so are those
+that a capture has found unchanged. See journal/pause-by-shape.md.
 """
 
 from __future__ import annotations
@@ -9,7 +10,9 @@ from __future__ import annotations
 import fcntl
 import os
 import struct
+from collections.abc import Iterator
 from contextlib import suppress
+from itertools import count
 
 from tidepool.checkpoint.capture.held import MAX_THREADS
 from tidepool.checkpoint.tables.arrays import PAGE, in_parallel, np
@@ -18,6 +21,7 @@ from tidepool.checkpoint.tables.spans import (
     common,
     meet,
     no_spans,
+    outside,
     union,
 )
 from tidepool.drivers.snapshot.memory.residence import Space
@@ -26,69 +30,100 @@ from tidepool.drivers.snapshot.memory.wire import Flag
 
 _API, _REGISTER, _PROTECT = 0xC018AA3F, 0xC020AA00, 0xC018AA06
 _HANDSHAKE = struct.pack("3Q", 0xAA, 1 << 15, 0)  # UFFD_FEATURE_WP_ASYNC, so that no write ever waits for us
-_MODE_PROTECT = 2
+_WRITES = 2  # the mode of registering
 _LEAST_PAGES = 4  # a shorter run costs more to mark than to compare
+_LEAST_MAPPING = 64  # pages, likewise
 _WATCHABLE = Flag.PLAIN | Flag.HERITABLE
+_moments: Iterator[int] = count(1)  # no two snapshots have the same, whatever their sandboxes
 
 
 class WriteWatch:
     """Of one sandbox. Everything blocks, and needs the job to be held."""
 
     def __init__(self) -> None:
+        self.since = self.now = 0  # the moments of the last two snapshots
         self._watches: dict[str, int] = {}  # by process. To close one is to take off its marks.
         self._shares: dict[str, Share] = {}
         self._unwritten: dict[str, Spans] = {}
+        self._registered: dict[str, Spans] = {}  # the mappings that are known to be
 
-    def recall(self, spaces: dict[str, Space]) -> dict[str, Share]:
-        """The last snapshot's shares that still hold. It forgets them, until `remember`."""
-        shares, self._shares, self._unwritten = self._shares, {}, {}
+    def recall(self, spaces: dict[str, Space]) -> tuple[dict[str, Share], dict[str, Spans]]:
+        """The last snapshot's shares that still hold, and the pages that it read and that are unwritten.
+
+        It forgets both, until `remember`.
+        """
+        shares, self._shares, self._unwritten, self._registered = self._shares, {}, {}, {}
+        self.since, self.now = self.now, next(_moments)
 
         def ask(name: str) -> None:
-            self._unwritten[name] = spaces[name].unwritten(_watchable(spaces[name], _pages(shares[name])))
+            if len(found := spaces[name].unwritten(mappings := _mappings(spaces[name], _WATCHABLE))):
+                self._unwritten[name], self._registered[name] = found, mappings[meet(mappings, found)]
 
         in_parallel(ask, list(shares.keys() & spaces.keys()), MAX_THREADS, are_long=True)
         # A process with no marks may have executed another program, or be another with the same id.
-        for name in [each for each in self._watches if not len(self._unwritten.get(each, ()))]:
+        for name in self._watches.keys() - self._unwritten.keys():
             os.close(self._watches.pop(name))
-        return still_true(shares, self._unwritten)
+        same = {name: outside(its, shares[name].elsewhere()) for name, its in self._unwritten.items()}
+        return still_true(shares, self._unwritten), same
 
     def remember(self, spaces: dict[str, Space], shares: dict[str, Share], offered: dict[str, int]) -> None:
-        """`offered` has a new userfaultfd for each process that shares much."""
+        """`offered` has a new userfaultfd for each process that has or shares much."""
 
         def mark(name: str) -> None:
             with suppress(OSError):  # as before Linux 6.7. What has no mark is compared again.
                 if name not in self._watches:
                     fcntl.ioctl(offered[name], _API, _HANDSHAKE)
                     self._watches[name] = os.dup(offered[name])
-                self._shares[name] = shares[name]
-                unmarked = union([_pages(shares[name])], self._unwritten.get(name, no_spans()))
-                _mark(self._watches[name], spaces[name], unmarked)
+                share = self._shares[name] = shares[name]
+                pages = union([share.lent, share.elsewhere()], self._unwritten.get(name))
+                if len(pages := pages[np.diff(pages)[:, 0] >= _LEAST_PAGES]):
+                    self._protect(
+                        name, self._register(name, _mappings(spaces[name], _WATCHABLE), pages), True
+                    )
 
-        in_parallel(
-            mark, list(shares.keys() & (offered.keys() | self._watches.keys())), MAX_THREADS, are_long=True
-        )
+        names = list(shares.keys() & (offered.keys() | self._watches.keys()))
+        in_parallel(mark, names, MAX_THREADS, are_long=True)
         self._unwritten = {}
+
+    def watch(self, name: str, space: Space, quiet: Spans) -> None:
+        """After `remember`, once those pages have been read.
+
+        A mark would split a huge page at its first write, and keep small ones from being joined.
+        """
+        if name in self._watches and len(quiet):
+            mappings = _mappings(space, _WATCHABLE | Flag.SMALL)
+            with suppress(OSError):
+                space.protect(
+                    self._register(name, mappings[np.diff(mappings)[:, 0] >= _LEAST_MAPPING], quiet)
+                )
 
     def close(self) -> None:
         watches, self._watches, self._shares = self._watches, {}, {}
         for watch in watches.values():
             os.close(watch)
 
+    def _register(self, name: str, mappings: Spans, pages: Spans) -> Spans:
+        """Returns the pages that can now be marked. A mapping is registered whole, or it would be split."""
+        mappings, known = mappings[meet(mappings, pages)], self._registered.get(name, no_spans())
+        new = mappings[~meet(mappings, known)]
+        try:
+            for start, stop in (new * PAGE).tolist():
+                fcntl.ioctl(
+                    self._watches[name], _REGISTER, struct.pack("4Q", start, stop - start, _WRITES, 0)
+                )
+            self._protect(name, new, False)  # some kernels leave dead marks on a mapping that has moved
+        except OSError:
+            os.close(self._watches.pop(name))
+            self._shares.pop(name, None)
+            raise
+        self._registered[name] = union([known, new])
+        return common(pages, mappings)
 
-def _pages(share: Share) -> Spans:
-    return union([share.lent, share.elsewhere()])
+    def _protect(self, name: str, pages: Spans, is_on: bool) -> None:
+        for start, stop in (pages * PAGE).tolist():
+            fcntl.ioctl(self._watches[name], _PROTECT, struct.pack("3Q", start, stop - start, is_on))
 
 
-def _watchable(space: Space, pages: Spans) -> Spans:
-    """The mappings that have any of those."""
-    found: Spans = space.mappings[(space.flags & _WATCHABLE == _WATCHABLE) & meet(space.mappings, pages)]
+def _mappings(space: Space, wanted: Flag) -> Spans:
+    found: Spans = space.mappings[space.flags & wanted == wanted]
     return found
-
-
-def _mark(watch: int, space: Space, pages: Spans) -> None:
-    pages = pages[np.diff(pages)[:, 0] >= _LEAST_PAGES]
-    mappings = _watchable(space, pages)
-    for start, stop in (mappings * PAGE).tolist():  # whole, as it would otherwise split them
-        fcntl.ioctl(watch, _REGISTER, struct.pack("4Q", start, stop - start, _MODE_PROTECT, 0))
-    for start, stop in (common(pages, mappings) * PAGE).tolist():
-        fcntl.ioctl(watch, _PROTECT, struct.pack("3Q", start, stop - start, 1))

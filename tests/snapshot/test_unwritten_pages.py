@@ -1,0 +1,85 @@
+"""A capture that skips unwritten pages equals one that reads them all, whatever the job has done."""
+
+import os
+import random
+from contextlib import closing
+from dataclasses import replace
+
+import pytest
+
+from tests.checkpoint.copy_helpers import JOB
+from tests.snapshot.test_memory import MIB, TOOLS
+from tidepool.checkpoint.capture.tracker import Tracker
+
+pytestmark = pytest.mark.skipif(
+    tuple(map(int, os.uname().release.split(".")[:2])) < (6, 7), reason="this kernel cannot track writes"
+)
+
+PROGRAM = f"""{TOOLS}
+import sys
+SIZE, dice, children = 12 * MIB, random.Random(int(sys.argv[1])), []
+def fresh(at=0):
+    at = libc.mmap(L(at), L(SIZE), 3, PRIVATE | 0x10 * bool(at), -1, L(0))
+    libc.madvise(L(at), SIZE, 15)  # no huge pages
+    return at
+areas = [fresh() for _ in range(4)]
+for at in areas: put(at, dice.randbytes(SIZE - MIB))
+def somewhere(): return dice.choice(areas) + dice.randrange(SIZE // P - 64) * P
+def length(): return dice.randrange(1, 64) * P
+def shift(source, to): assert libc.mremap(L(source), L(SIZE), L(SIZE), 3, L(to)) != -1
+def write(): put(somewhere() + 9, dice.randbytes(3))
+def zero(): put(somewhere(), bytes(length()))
+def read(): get(somewhere(), length())
+def read_into(): open("/dev/urandom", "rb", 0).readinto(view(somewhere(), length()))
+def through_proc(): os.pwrite(file := os.open("/proc/self/mem", os.O_RDWR), b"x", somewhere()), os.close(file)
+def drop(): libc.madvise(L(somewhere()), length(), 4)
+def drop_and_read(): libc.madvise(L(at := somewhere()), 8 * P, 4), get(at, 8 * P)
+def free():
+    for advice in (8, 21): libc.madvise(L(areas[0] + MIB), MIB, advice)
+def protect(): libc.mprotect(L(at := somewhere()), P, 1), libc.mprotect(L(at), P, 3), put(at, b"p")
+def collapse(): [libc.madvise(L(areas[1]), SIZE, advice) for advice in (14, 25, 15)]
+def swap(): shift(areas[2], spare := fresh()), shift(areas[3], areas[2]), shift(spare, areas[3])
+def map_anew(): put(fresh(dice.choice(areas)), dice.randbytes(SIZE))
+def fork():
+    children.append(os.fork())
+    if not children[-1]: write(), os.kill(os.getpid(), 19)
+def end_child():
+    if children: os.kill(children[-1], 9), os.waitpid(children.pop(), 0)
+ALL = [write] * 6 + [zero, read, read_into, through_proc, drop, drop_and_read, free, protect, collapse, swap]
+move()
+move()
+while True:
+    for change in dice.sample(ALL + [map_anew, fork, end_child, end_child], 5): change()
+    move()
+"""
+
+
+@pytest.mark.parametrize("seed", range(2))
+async def test_it_misses_no_change(start, tmp_path, seed):
+    job = await start(python=PROGRAM.replace("int(sys.argv[1])", str(seed)))
+    (empty := tmp_path / "empty").mkdir()
+    dice, saved, unread = random.Random(seed), None, []
+    with closing(Tracker(JOB, empty, tmp_path)) as tracker:
+        for number in range(1, 17):
+            assert await job.at_move()
+            job.sandbox.set_due(True)
+            extracts = (await job.sandbox.freeze()).virtual_files
+            fate = dice.choice(["given up", "never taken", *["saved"] * 5]) if number > 2 else "saved"
+            if fate != "never taken":
+                (capture := tracker.capture(saved)).add_virtual_files(extracts)
+            if fate == "given up":
+                capture.close()
+            elif fate == "saved":
+                with closing(Tracker(JOB, empty, tmp_path)) as plain:
+                    (whole := plain.capture(None)).add_virtual_files(
+                        {name: replace(each, writes=None) for name, each in extracts.items()}
+                    )
+                    saved = capture.seal(1, number)[1].checkpoint
+                    assert saved == whole.seal(1, number)[1].checkpoint
+            unread.append(sum(len(it.pages) - len(it.writes.pages) for it in extracts.values() if it.writes))
+            job.sandbox.set_due(False)
+            await job.sandbox.resume()
+            job.go_on()
+    assert unread[0] == 0
+    assert unread[1] * 4096 >= 44 * MIB
+    assert sum(unread[2:]) > 4 * unread[1]
