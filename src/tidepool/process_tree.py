@@ -32,11 +32,7 @@ def cpu_seconds(pid: int) -> float:
 
 
 def children(pid: int) -> list[int]:
-    return _children(pid, threads(pid))
-
-
-def _children(pid: int, its_threads: list[int]) -> list[int]:
-    lists = (read(f"/proc/{pid}/task/{thread}/children") for thread in its_threads)
+    lists = (read(f"/proc/{pid}/task/{thread}/children") for thread in threads(pid))
     return [int(child) for listed in lists for child in listed.split()]
 
 
@@ -69,14 +65,9 @@ def _flags(status: dict[str, str]) -> int:
 
 def tree(root: int) -> list[int]:
     """The root and its descendants, parents first."""
-    return list(threads_in_tree(root))
-
-
-def threads_in_tree(root: int) -> dict[int, list[int]]:
-    found, pids = {}, [root]
-    for pid in pids:
-        found[pid] = threads(pid)
-        pids += _children(pid, found[pid])
+    found = [root]
+    for pid in found:
+        found.extend(children(pid))
     return found
 
 

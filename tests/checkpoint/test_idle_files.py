@@ -1,7 +1,9 @@
 """A large file that nothing has written is read after the pause. A capture takes nothing on trust."""
 
+import ctypes
 import mmap
 import os
+from contextlib import nullcontext
 
 import pytest
 
@@ -15,15 +17,16 @@ from tests.checkpoint.copy_helpers import (
     tracker_of,
     write_at,
 )
+from tidepool import process_tree
+from tidepool.checkpoint import file_systems
 from tidepool.checkpoint.capture import idle_files, rot
 from tidepool.checkpoint.capture.idle_files import Overtaken
 
 CONTENT = noise(2 * MIB) + bytes(MIB) + noise(MIB + 5, 1)
 
 
-def bytes_read():
-    with open("/proc/self/io") as counts:
-        return int(counts.readline().split()[1])
+def bytes_read(count="rchar"):
+    return int(process_tree.read_fields("/proc/self/io")[count])
 
 
 @pytest.fixture
@@ -110,3 +113,24 @@ def test_a_change_that_leaves_no_stamp_is_never_saved(capture, work, monkeypatch
     monkeypatch.setattr(idle_files._Idle, "require_unwritten", lambda _: None)
     with pytest.raises(OSError, match="damaged one of the job's files"):
         taken.seal(1, 2)
+
+
+@pytest.mark.parametrize("is_damaged", [False, True])
+def test_a_cold_one_is_checked_on_the_disk_and_stays_cold(
+    capture, runner, work, tmp_path, monkeypatch, is_damaged
+):
+    if file_systems.is_in_memory(work):
+        pytest.skip("nothing here is ever cold")
+    taken = capture()
+    if is_damaged:
+        flip(work / "idle", len(CONTENT) - 1)
+        monkeypatch.setattr(idle_files._Idle, "require_unwritten", lambda _: None)
+    with open(work / "idle", "rb") as file:
+        ctypes.CDLL(None).fsync(file.fileno())  # these tests have turned off `os.fsync`
+        os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+        with pytest.raises(OSError, match="damaged one of") if is_damaged else nullcontext():
+            checkpoint = sealed_into(runner, taken, 2)
+        before = bytes_read("read_bytes")
+        file.read(MIB)
+        assert bytes_read("read_bytes") - before >= MIB
+    assert is_damaged or describe(restored(runner, checkpoint, tmp_path)) == describe(work)

@@ -16,8 +16,7 @@ pytestmark = pytest.mark.skipif(
 )
 
 PROGRAM = f"""{TOOLS}
-import sys
-SIZE, dice, children = 12 * MIB, random.Random(int(sys.argv[1])), []
+SIZE, dice, children = 12 * MIB, random.Random(SEED), []
 def fresh(at=0):
     at = libc.mmap(L(at), L(SIZE), 3, PRIVATE | 0x10 * bool(at), -1, L(0))
     libc.madvise(L(at), SIZE, 15)  # no huge pages
@@ -46,8 +45,8 @@ def fork():
 def end_child():
     if children: os.kill(children[-1], 9), os.waitpid(children.pop(), 0)
 ALL = [write] * 6 + [zero, read, read_into, through_proc, drop, drop_and_read, free, protect, collapse, swap]
-move()
-move()
+move(), move()
+write(), fork(), move(), move()  # which marks that page again, as a shared one
 while True:
     for change in dice.sample(ALL + [map_anew, fork, end_child, end_child], 5): change()
     move()
@@ -56,15 +55,15 @@ while True:
 
 @pytest.mark.parametrize("seed", range(2))
 async def test_it_misses_no_change(start, tmp_path, seed):
-    job = await start(python=PROGRAM.replace("int(sys.argv[1])", str(seed)))
+    job = await start(python=f"SEED = {seed}{PROGRAM}")
     (empty := tmp_path / "empty").mkdir()
-    dice, saved, unread = random.Random(seed), None, []
+    fates = random.Random(seed).choices(["given up", "never taken", "saved"], [1, 1, 5], k=12)
+    saved, unread = None, []
     with closing(Tracker(JOB, empty, tmp_path)) as tracker:
-        for number in range(1, 17):
+        for number, fate in enumerate(["saved", "saved", "never taken", "saved", *fates], 1):
             assert await job.at_move()
             job.sandbox.set_due(True)
             extracts = (await job.sandbox.freeze()).virtual_files
-            fate = dice.choice(["given up", "never taken", *["saved"] * 5]) if number > 2 else "saved"
             if fate != "never taken":
                 (capture := tracker.capture(saved)).add_virtual_files(extracts)
             if fate == "given up":

@@ -100,6 +100,7 @@ def calls() -> ctypes.CDLL:
     loaded.add_to_sums.argtypes = c_void_p, c_void_p, c_size_t, c_void_p, c_void_p, c_void_p
     loaded.look.argtypes = c_void_p, c_char_p, c_void_p, c_size_t, c_void_p
     loaded.madvise.argtypes = c_void_p, c_size_t, c_int  # libc's, since `mmap`'s keeps the lock
+    loaded.mincore.argtypes = c_void_p, c_size_t, c_void_p
     loaded.use_vectors(512)
     return loaded
 

@@ -411,8 +411,9 @@ class Calls:
         """
         found, missing = {}, set(sought)
         for _ in range(_MOST_LOOKS):
-            for pid, threads in list(process_tree.threads_in_tree(self._init).items())[1:]:
-                found[pid] = {ids[-1]: ids[0] for ids in map(process_tree.ids_of, threads) if ids}
+            for pid in process_tree.tree(self._init)[1:]:
+                all_ids = map(process_tree.ids_of, process_tree.threads(pid))
+                found[pid] = {ids[-1]: ids[0] for ids in all_ids if ids}
                 missing.difference_update(found[pid])
             if not missing:
                 break
