@@ -238,6 +238,8 @@ class Inputs:
                 unless_lent.callback(self._take_back, cached, files)
                 if not files.is_trusted(asked_at):
                     await self._download(order, bundle, cached, only_index=True)
+                if order.record.saved and files.is_large:  # a restore waits only for its change times
+                    asked_at = -inf
                 async with self._checking.setdefault(files, asyncio.Lock()):
                     if await self._is_intact(order.job, files, asked_at):
                         unless_lent.pop_all()

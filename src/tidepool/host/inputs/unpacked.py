@@ -58,9 +58,9 @@ class Unpacked:
         self._right_shape = b""  # the last that was found to be as the index says
         folders = (entry.path for entry in entries if entry.kind is Kind.DIRECTORY)
         files = [entry.path for entry in entries if entry.kind in _FILES]
-        is_large = bundle.size > LARGE_BYTES or len(files) > MANY_FILES
-        self._opened = OpenedFiles(folder, folders, files) if is_large else None
-        self._always_used = set() if is_large else set(files)
+        self.is_large = bundle.size > LARGE_BYTES or len(files) > MANY_FILES
+        self._opened = OpenedFiles(folder, folders, files) if self.is_large else None
+        self._always_used = set() if self.is_large else set(files)
         self._ever_used: dict[bytes, Entry | None] = {}
         self._unchecked: set[bytes] = set()
         self._uncompared: set[bytes] = set()

@@ -5,6 +5,7 @@ import os
 import stat
 import time
 from contextlib import suppress
+from functools import partial
 
 from tidepool.drivers.sandbox.init import seccomp
 from tidepool.drivers.sandbox.init.seccomp import checked
@@ -47,6 +48,7 @@ class Identity(Part):
         self._shim: Shim | None = None
         self._records: Records | None = None
         self._saver: Saver | None = None
+        self._new: table.Table | None = None  # during a restore
         self._walker = Worker()
         self._walked: Callable[[], None] | None = None
         self._record: dict[str, Any] = {}
@@ -126,14 +128,22 @@ class Identity(Part):
         self._map_empty_table()
         with open(f"{image}/more-addresses", "wb") as file:
             file.write((self._allowance() - int(record.get("allowance") or 0)).to_bytes(8, "little"))
+        self._new = table.Table(
+            self.shim, self._records, self._size, table.mounts(self.shim, record["devices"])
+        )
+        self._known.folders = set(map(os.fsencode, record["folders"]))
+        fixed = walking.fixed_trees(mounts := walking.mount_points())
+        tops = {path for path in (*mounts, *self._known.folders) if walking.is_under(path, fixed)}
+        self._walked = self._walker.begin(partial(self._new.add_trees, tops))  # while the memory is filled
 
     def restore(self, job: Job, record: "Any") -> None:
         """It comes last, since the other parts change files."""
-        known = self._known
-        files, known.folders = (set(map(os.fsencode, record[name])) for name in ("files", "folders"))
-        assert self._records
-        new = table.Table(self.shim, self._records, self._size, table.mounts(self.shim, record["devices"]))
-        new.add({*walking.mount_points(), *known.folders}, files)
+        known, files = self._known, set(map(os.fsencode, record["files"]))
+        new, self._new = self._new, None
+        assert new
+        self._finish_walk()
+        new.add_trees({*walking.mount_points(), *known.folders})
+        new.add_files(files)
         new.reserved.update((device, inode) for device, inode in record["reserved"])
         known.files, known.reserved = {path for path in files if not walking.is_live(path)}, new.reserved
         corrections = tasks.corrections(self.shim, [each.pid for each in job.everyone], record["tasks"])

@@ -70,9 +70,9 @@ class Table:
         self._names_start = TABLE.size + len(self._devices) + len(self._sieve)
         self._listings: dict[bytes, Listing] = {}
 
-    def add(self, tops: set[bytes], files: set[bytes]) -> None:
+    def add_trees(self, tops: set[bytes]) -> None:
         """Inner folders come first, so that each entry of a folder has its listing."""
-        paths = [path for path in tops if self._shim.key(0, path) in self._records]
+        paths = [path for path in tops - self._listings.keys() if self._shim.key(0, path) in self._records]
         found = {}
         walking.find_wires()
         for path in paths:
@@ -89,6 +89,8 @@ class Table:
             paths += [each for each in inner if each not in tops and self._shim.key(0, each) in self._records]
         for path in sorted(found, reverse=True):
             self._listings[path] = self._add_listing(path, *found.pop(path))
+
+    def add_files(self, files: set[bytes]) -> None:
         loose = {record[KEY]: record for record in RECORD.iter_unpack(self._records.of(LOOSE))}
         for path in sorted(files, key=walking.is_live):
             if saved := loose.get(self._shim.key(LOOSE, path)):

@@ -15,6 +15,7 @@ WRITABLE = [os.fsencode(path) for path in work.WRITABLE]
 HOSTS = [os.fsencode(path) for path in SOFTWARE]
 MOST_READ_ONLY = 500_000  # names in one mount. A larger one is treated as the host's software is.
 _LIVE = [b"/proc", b"/dev/pts", b"/dev/mqueue"]
+_OURS = [b"/dev", b"/run"]
 _wires: dict[bytes, list[bytes]] = {}  # their names, by folder
 
 
@@ -49,6 +50,14 @@ def read_only_trees(mounts: list[bytes]) -> list[bytes]:
     """The job's software and data, and the sandbox's own few files. The host's is too large to walk."""
     others = [*WRITABLE, *_LIVE, *HOSTS]
     return [path for path in mounts if not is_under(path, others) and os.path.isdir(path)]
+
+
+def fixed_trees(mounts: list[bytes]) -> list[bytes]:
+    """Those that nothing changes during a restore."""
+    others = set(mounts) - set(
+        trees := [path for path in read_only_trees(mounts) if not is_under(path, _OURS)]
+    )
+    return [top for top in trees if not any(each.startswith(os.path.join(top, b"")) for each in others)]
 
 
 def open_folder(path: bytes) -> int:
