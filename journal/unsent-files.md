@@ -134,9 +134,6 @@ One empty rule took 9.4 s, 9.4 s with 12 names added to the system's folders, an
 
 A wrong guess: that only a rule looks for programs. With `conda` in home's `/usr/local/bin`, every job failed, since Snakemake seeks it for its banner.
 
-A folder that cannot be listed, and that holds the rule's files further down, cannot be a wire, since the job must pass through it. Nothing at home knows its other names. Only a watch on each system call could tell, and [those were turned down](#outside-the-project). Refusing would stop everyone whose `/home` has the mode 711.
-Snakemake 9.27 with `cluster-generic` and `--shared-fs-usage none` does the same: a rule that read a neighbour's file below such a folder wrote `own` at home, and succeeded with `default` on a node. Snakemake itself refuses an input that lies directly in such a folder, and the plugin refuses a link to one.
-
 ## Mounts in place of links
 
 A link and a decoy are not what home has. `ls -A` showed the decoy, and `lstat`, `find DIR`, `du DIR` and `cp -r DIR` saw a link and succeeded. Both are gone, with the shared wires and the 256-byte names.
@@ -165,6 +162,34 @@ A wrong guess: that only a look clears the mark. One snapshot in 96 failed a job
 | A snapshot | 0.16 s | 0.13 s | 0.20 s | 0.71 s | 18 s |
 
 An empty project there had 84. Past 10,000, a rule is refused. Threads might shorten the check, if its time is the kernel's wait after each unmount, but they would spoil each other's walks.
+
+## Folders that cannot be listed
+
+A folder such as a `/home` of mode 711 cannot be a wire if the rule's files lie below it, since the job must pass through. Nothing at home knows its other names.
+For a while this stood as a limit. Snakemake 9.27 with `cluster-generic` and `--shared-fs-usage none` has it too: a rule that read a neighbour's file wrote `own` at home, and succeeded with `default` on a node.
+
+Home cannot list those names, but it can test any one. So the job must report the names that it sought, and not only that it sought one: `git` and many others look for `/home/.git`.
+
+| Option | Verdict |
+|---|---|
+| Refuse such rules | It would stop everyone whose `/home` has that mode. |
+| Guess the names from `passwd`, and check their number against the folder's link count | Not built. It says nothing of plain files, and a directory service may not give its users. |
+| Mark the folder to expire | Not built. It gives no name, and `realpath` clears the mark. |
+| BPF or seccomp at each look | [Turned down before](#outside-the-project). |
+| A FUSE mount on that folder alone, with the job's folders mounted on it | Chosen, as a *cover*. Only an unknown name reaches the server, and only once, as the kernel keeps each answer. |
+
+The spec's `unlisted` names such folders, and each that the job needs in one is a mount of its own. A small child of the agent mounts the covers, moves those mounts onto them, and serves.
+At each snapshot and at the end, the agent adds the names to a file in the job's directory, outside the job's sight. So they travel with it. The plugin fails the rule if one exists at home. The pool's own status is a success, since only home can tell.
+
+- **Who mounts.** FUSE lets in only the mounter's user, or with `allow_other` its user namespace. The agent itself must pass through, to search for FIFOs. So root mounts as itself, and any other agent as the job's user.
+- **Why not the wires too.** It would end [9503](bugs/9503-mounts-spoil-a-check.md), and the check's time. But every workflow would then need `/dev/fuse`, which containers and machines without udev deny to an ordinary user.
+- **Cost.** Such a rule needs a host with `/dev/fuse`, and is refused at once if the pool has none. It is refused too if `/`, `/var` or a scratch folder cannot be listed. No file can be renamed from one mount to another.
+
+## Tried with new programs
+
+Someone who had not written the wires ran 30 rules at home and on pools of three hosts that were not root's: R, Java, `git`, `make`, Perl, `du`, `unshare` and the shell's globs. Most jobs were held, saved and restored once or twice. One lost its host, and one's host rebooted.
+Half ran below a `/home` and a `/home/bob` that could not be listed. Thirteen gave home's bytes, and 17 failed and named a path. None succeeded with another answer.
+Of those 17, three would have been right: `ls -d /home/*`, and two uses of `git` that read `.git` and made nothing of it. Reading the code found that a desktop's network shares, in `/run/user`, had no wires. They now have.
 
 ## Left
 

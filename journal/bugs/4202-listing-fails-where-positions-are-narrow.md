@@ -1,6 +1,6 @@
 # 4202: A restored job lists nothing where a folder's positions are limited
 
-State: fixed. A job's directory is kept off such a tmpfs, and a host with such a disk is unsafe. What is left is [not promised](../../docs/guarantees.md#what-is-not-promised).
+State: fixed. A job's directory is kept off such a tmpfs, and a host with such a disk takes no snapshots.
 
 **Found by** independent testing with outside programs. A restored job made 3,000 files, its shell counted 0, and it succeeded. That was on ext4 without `dir_index`, and under an imitation of tmpfs in Linux 6.6 to 6.8.
 
@@ -24,6 +24,8 @@ It was undone. A job that has only such hosts would be held for good, as the ref
 ## Keeping off such file systems
 
 An agent now seeks to 2^62 in its folder and in `/dev/shm` as it starts. If its disk refuses, it is unsafe and says to turn on `dir_index`. If `/dev/shm` does, no job's directory moves there, and `check` does not use it either.
+
+`unsafe_hosts` and every local pool still let such a host in, so the wrong listing stood among the limits for a while. Now the host also fails its proof of snapshots, and can run only jobs that save at an exit.
 
 **Cost.** On Linux 6.6 to 6.8, a job that rewrites much stays on the disk, as it already does before 6.6. No real 6.8 was run.
 

@@ -63,7 +63,9 @@ def survey(top: str, wires: Container[str] = ()) -> dict[str, Seen]:
 def _wires() -> set[str]:
     """The host's mounts for what was not sent. Any look at one fails the job."""
     mounts = (line.split(b" ") for line in Path("/proc/self/mounts").read_bytes().split(b"\n"))
-    points = (words[1] for words in mounts if words[0] == b"tidepool-wire")  # the host's `WIRE`
+    points = (
+        words[1] for words in mounts if words[:3:2] == [b"tidepool-wire", b"devpts"]
+    )  # the host's `WIRE`
     return {os.fsdecode(each.decode("unicode_escape").encode("latin-1")) for each in points}
 
 

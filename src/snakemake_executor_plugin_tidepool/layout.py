@@ -19,7 +19,7 @@ from snakemake_executor_plugin_tidepool.system import added_to_the_system
 from tidepool.client import Code, TidepoolError
 from tidepool.files.sources import require_shared
 from tidepool.model import workdirs
-from tidepool.model.job_paths import DATA
+from tidepool.model.job_paths import DATA, SCRATCH
 from tidepool.model.software_links import is_plain
 from tidepool.model.spec import NO_CONTAINER, JobSpec
 from tidepool.model.unsent import MOST_ADDED, MOST_OUTSIDE, MOST_WIRES, Outside, Unsent
@@ -45,6 +45,7 @@ class Layout:
         self._software = {Path(link.path) for link in spec.software_links}
         self._sent: set[Path] = set()
         self._made: set[Path] = set()
+        self.unlisted: tuple[str, ...] = ()  # which `finish` sets
         self._entries: dict[Path, list[os.DirEntry[str]]] = {}
 
     def top_of(self, folder: Path) -> Path | None:
@@ -69,12 +70,12 @@ class Layout:
             )
 
     def require_listing(self, path: Path) -> None:
-        """Or nothing could stand for its index, say."""
+        """In a job, such a folder has nothing but folders and links."""
         if os.path.exists(path) and not os.access(folder := _folder_of(path.resolve()), os.R_OK):
             raise TidepoolError(
                 Code.INVALID,
-                f"You cannot list {folder}, so a job could miss a file beside {path} and go on without it. "
-                "Copy what the rule needs to a folder that you can list.",
+                f"You cannot list {folder}, so a job cannot have its files there. "
+                "Keep what the rule reads and writes in a folder that you can list.",
             )
 
     def name(self, paths: set[Path]) -> None:
@@ -129,6 +130,7 @@ class Layout:
                 self._passed.add(folder)  # so that its neighbours have their own wires
                 software = software | {folder}
         self._used |= {each.parent for each in self._passed if len(each.parts) > 3}
+        self._used |= {each.parent for each in self._software if _can_only_be_entered(each.parent)}
         self._used = {each for each in self._used if self.top_of(each) and not is_in(each, {Path(OWN)})}
         sent = self._without_links(outermost(self._sent))
         own = sent | (self._made - self._sent - self._passed)
@@ -137,6 +139,12 @@ class Layout:
         tops = outermost(set(filter(None, map(self.top_of, listed))))
         mounts, outside = self._around(tops, hidden, software)
         above = {each for folder in listed for each in (folder, *folder.parents)}
+        links = set(filter(os.path.islink, self._passed))
+        unlisted = _unlisted({*above, *(each.parent for each in links)})
+        self.unlisted = tuple(sorted(map(str, unlisted)))
+        outside -= unlisted
+        outside |= {each for each in links if each.parent in unlisted and not is_in(each, mounts)}
+        mounts |= {each for each in above - unlisted if each.parent in unlisted and is_in(each, mounts)}
         listed = {each for each in above if not is_in(each, own) and ".snakemake" not in each.parts}
         names = {str(each) for each in listed | self._passed if each.parent in listed and each not in own}
         owned = set(map(str, own))
@@ -226,6 +234,7 @@ class Layout:
         loose = (
             *in_var,
             *(Path(disk) for each in self._in(Path("/run/media")) for disk in self._in(Path(each))),
+            *map(Path, self._in(Path(f"/run/user/{os.getuid()}/gvfs"))),  # a desktop's network shares
         )
         names = {each for each in loose if not any(mount.is_relative_to(each) for mount in mounts)}
         for top in (Path(each) for each in self._in(_ROOT) if each.name not in _SYSTEMS):
@@ -278,6 +287,17 @@ def _folder_of(path: Path) -> Path:
 
 def _can_only_be_entered(path: Path) -> bool:
     return os.path.isdir(path) and not os.access(path, os.R_OK) and os.access(path, os.X_OK)
+
+
+def _unlisted(folders: set[Path]) -> set[Path]:
+    found = set(filter(_can_only_be_entered, {*folders, *map(Path, ("/", "/var", *SCRATCH))}))
+    if refused := [each for each in found if workdirs.objection_to_unlisted(str(each))]:
+        raise TidepoolError(
+            Code.INVALID,
+            f"You cannot list {min(refused)}, so a job could miss a file there and go on without it. "
+            "Run the workflow from a machine where you can.",
+        )
+    return found
 
 
 def _is_shared(link: Path, target: Path) -> bool:

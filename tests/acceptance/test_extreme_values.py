@@ -45,6 +45,7 @@ EXTREMES = {
     "workdir": ["/", "/tmp/a b/\\", "/work/x", "/usr/x", "/" + "a/" * 500 + "a", "/dev/shm/x"],
     "unsent": [True],
     "folders": [("/",), ("/a", "/a/b"), ("/tmp/a b/\\", "/data", "/dev/shm/x")],
+    "unlisted": [("/",), ("/a",) * 99],
     "only_inputs": [(b"",), (b"../x",)],
     "job_data": [("1",), ("../1",)],
     "excerpts": [(Excerpt("x"),), (Excerpt("../x", job="1"),), (Excerpt("/", "x" * 300, "1"),)],

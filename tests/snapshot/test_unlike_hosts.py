@@ -14,6 +14,8 @@ from tests.containers.small import make_root
 from tidepool.drivers.interface import Declined
 from tidepool.drivers.sandbox import bubblewrap
 from tidepool.drivers.snapshot import host_files
+from tidepool.drivers.snapshot.runtime import SnapshotRuntime
+from tidepool.model.errors import TidepoolError
 from tidepool.model.spec import Bundle
 
 LISTER = """
@@ -84,7 +86,12 @@ print([seen[count] + [each.name for each in its] == order for count, its in list
     assert result.stdout == "[True, True, True]\n", result.outcome
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="4202: so a host with such a disk is unsafe")
+async def test_a_host_with_such_a_disk_takes_no_snapshots(narrow_disk):
+    with pytest.raises(TidepoolError, match="dir_index"):
+        await SnapshotRuntime().probe(narrow_disk)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="4202: which is why")
 async def test_also_between_two_names_that_a_narrow_position_cannot_tell_apart(narrow_disk, start):
     program = """import ctypes
 os.mkdir("d"), os.mkdir("d/old"), move(), os.mkdir("d/33271"), os.mkdir("d/35090")

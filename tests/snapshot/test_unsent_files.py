@@ -14,10 +14,11 @@ from tests.containers.small import make_root
 from tidepool.drivers.sandbox.init.wires import IN_DOUBT
 from tidepool.drivers.snapshot import placeholders
 from tidepool.drivers.snapshot.runtime import SnapshotRuntime
+from tidepool.drivers.snapshot.unlisted import can_cover
 from tidepool.host.inspection.files import FileQuery, JobFiles
 from tidepool.model.job import Cause, Outcome
 from tidepool.model.spec import Bundle
-from tidepool.model.unsent import LIST, OUTSIDE, Outside, Unsent
+from tidepool.model.unsent import LIST, OUTSIDE, SOUGHT, Outside, Unsent
 
 FILES = [Unsent(b"d", stat.S_IFDIR | 0o755, 0, 0)] + [
     Unsent(name, stat.S_IFREG | 0o644, size, 1000)
@@ -237,6 +238,49 @@ async def test_an_image_keeps_its_own_names_among_the_tripwires(wired, tmp_path)
     image = {"launch": {"container": root.parent}, "container": Bundle("0" * 64, 0)}
     for look, code in (("ls /opt/tool", 0), ("ls /mnt/refs; true", 1), ("ls /usr/db/; true", 1)):
         assert (await (await wired(look, wires=wires, **image)).finish()).outcome.exit_code == code
+
+
+@pytest.fixture
+def covered(start):
+    """Its submitter cannot list /home, /home/bob or /home/ada/up/shut."""
+    if not can_cover():
+        pytest.skip("it needs /dev/fuse")
+
+    def run(script, unlisted=("/home", "/home/bob", "/home/ada/up/shut")):
+        folders = ("home", "home/bob", "home/bob/share", "home/ada", "home/ada/up", "home/ada/up/shut")
+        names = [Unsent(name.encode(), stat.S_IFDIR | 0o755, 0, 0) for name in folders]
+        names.append(Unsent(b"home/bob/old", stat.S_IFDIR | 0o755, 0, 0, is_wire=True))
+        outside = Outside({}, {"/home/link": b"bob/share"}, {})
+        inputs = {LIST: msgspec.msgpack.encode(names), OUTSIDE: msgspec.msgpack.encode(outside)}
+        mounts = ("/home/ada", "/home/bob", "/home/bob/share", "/home/ada/up/shut/in")
+        return start(f"cd /home/ada; {script}", inputs=inputs, unsent=True, mounts=mounts, unlisted=unlisted)
+
+    return run
+
+
+async def test_each_name_sought_in_a_folder_that_cannot_be_listed_is_kept_through_restores(covered):
+    hold = "echo kept >../link/a; ln ../link/a ../link/b; exec 3<../link/b; rm ../link/b"
+    hold += "; i=$(stat -c %i ../link/a); mkfifo up/shut/in/f; cat up/shut/in/f & sleep 0.2"
+    before = f"cat /home/eve/x ../bob/old/x; ls /home || echo refused; {hold}"
+    after = "echo piped >up/shut/in/f; wait; cat <&3; test -e up/shut/y; df >/dev/null; mkdir -p $PWD/new"
+    await moves(job := await covered(f"{before}; {MOVE}; {after}; [ $i = $(stat -c %i ../link/a) ]"))
+    result = await job.finish()
+    assert (result.outcome, result.stdout) == (Outcome(Cause.EXITED, 0), "refused\npiped\nkept\n")
+    assert (job.work / SOUGHT).read_text() == "/home/bob/old\0/home/eve\0/home/ada/up/shut/y\0"
+
+
+@pytest.mark.parametrize(
+    ("script", "why"),
+    [("mv up down", "moved a folder"), ("seq -f /home/%0200g 6000 | xargs rm -f", "too many names")],
+)
+async def test_a_job_fails_if_what_it_sought_could_be_forgotten(covered, script, why):
+    outcome = (await (await covered(script)).finish()).outcome
+    assert outcome.exit_code == 1 and why in outcome.detail
+
+
+@pytest.mark.parametrize("folder", ["/absent", "/home/link"])
+async def test_only_a_real_folder_is_covered(covered, folder):
+    assert (await (await covered("true", (folder,))).sandbox.next_event()).cause is Cause.CANNOT_START
 
 
 RACE = """

@@ -5,7 +5,7 @@ import subprocess
 from pathlib import Path
 
 from tidepool.drivers.sandbox.guards import signal_watch
-from tidepool.drivers.sandbox.memory_folders import keeps_wide_positions
+from tidepool.drivers.sandbox.memory_folders import NARROW, keeps_wide_positions
 
 # On these, `host_disk.py` knows of every moment at which a write could have been refused.
 WATCHED_FILE_SYSTEMS = ("ext4", "xfs", "btrfs")
@@ -14,7 +14,6 @@ NO_BPF = (
     "Join it with --service on Linux 5.19 or newer, or run it as root."
 )
 IN_MEMORY = "Its folder is in memory, so its copies would go with the next boot. Put it on a disk."
-NARROW = "Its folder is on ext4 without dir_index, where a restored job can list a name twice. Turn that on."
 BLOCK_DEVICES = Path("/sys/class/block")
 
 

@@ -5,6 +5,7 @@ from typing import NamedTuple
 LIST = ".tidepool-unsent"  # among the inputs: `Unsent`s, in MessagePack
 MOST_UNSENT = 500_000
 OUTSIDE = ".tidepool-outside"  # likewise an `Outside`, if the job has `folders`
+SOUGHT = ".tidepool-sought"  # the host writes it: paths in `unlisted` folders, each ended by a zero byte
 MOST_WIRES = 10_000  # each lengthens the pause for a snapshot
 MOST_OUTSIDE = 800  # bubblewrap makes each, and takes 9,000 words in all
 MOST_ADDED = 800

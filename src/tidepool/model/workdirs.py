@@ -17,6 +17,11 @@ def overlap(paths: Iterable[str]) -> bool:
     return any(b.startswith(a) for a, b in pairwise(sorted(f"{path}/" for path in paths)))
 
 
+def objection_to_unlisted(at: str) -> str:
+    """The job's data may be mounted in it."""
+    return objection(JobSpec(()), at)
+
+
 def objection(spec: JobSpec, at: str) -> str:
     """Why the job cannot have files of its own at that path, if it cannot."""
     if spec.runtime == VM:

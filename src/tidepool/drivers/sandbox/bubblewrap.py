@@ -212,7 +212,7 @@ class Command(ExitStack):
                 [*options, "--cap-add", "CAP_SYS_ADMIN"], launch.container, image
             )
         options = ["--setenv", work.VARIABLE, launch.spec.work, *_host_mounts(), *options]
-        options = ["--setenv", work.MOUNTS_VARIABLE, "\n".join(launch.spec.folders), *options]
+        options = ["--setenv", work.MOUNTS_VARIABLE, "\n".join(launch.spec.listed_folders), *options]
         packed = self._pass(b"".join(os.fsencode(word) + b"\0" for word in options))
         order = self._pass(_order(launch, plan))
         init = [PYTHON, "-I", "-S", "-c", own_files.RUN_INIT, order, *map(str, job_ends)]
@@ -228,7 +228,7 @@ class Command(ExitStack):
 def _work_mounts(spec: JobSpec, source: Path, writable: dict[str, Path]) -> list[str]:
     """They come last, as they may lie in a scratch folder."""
     words = []
-    for number, at in enumerate(spec.mounts):
+    for at in sorted(spec.mounts):
         path = PurePosixPath(at)
         for top in filter(path.is_relative_to, SCRATCH):
             way = (each.relative_to(top) for each in (*path.parents[::-1], path) if each.is_relative_to(top))
@@ -242,8 +242,8 @@ def _work_mounts(spec: JobSpec, source: Path, writable: dict[str, Path]) -> list
             elif folder.is_symlink() or not folder.is_dir():
                 raise container.BadImage(f"there is a link or a file on the way to its folder {at}")
         words += ["--bind", str(source / part), at]
-        if spec.workdir or spec.folders:
-            words += ["--symlink", f"{at}/", f"{work.LINK}{number or ''}"]
+    for number, at in enumerate(filter(None, spec.listed_folders or [spec.workdir])):
+        words += ["--symlink", f"{at}/", f"{work.LINK}{number or ''}"]
     return words
 
 

@@ -18,6 +18,7 @@ from tidepool.drivers.sandbox.folders import walk
 from tidepool.model.job_paths import SNAPSHOT_IMAGE
 
 ROOT = Path("/dev/shm")
+NARROW = "On its disk a restored job could list a name twice. Use XFS, btrfs, or ext4 with dir_index."
 _PREFIX = "tidepool-job-"
 LONGEST_CLEANING_SECONDS = 600.0  # from finding a file to deleting it
 

@@ -61,10 +61,11 @@ def path_of(thread: int, fifo: Fifo | None) -> bytes:
 def all_paths(thread: int) -> Iterator[bytes]:
     """Of the FIFOs in the folders that the thread's job can write."""
     root = b"/proc/%d/root" % thread
-    pending, wired = _tops(root), wires.mounted(f"/proc/{thread}")
+    pending = _tops(root)
+    skipped = {*pending, *wires.mounted(f"/proc/{thread}")}  # one top may lie in another
     while pending:
         with os.scandir(root + pending.pop()) as entries:
-            for entry in (each for each in entries if each.path[len(root) :] not in wired):
+            for entry in (each for each in entries if each.path[len(root) :] not in skipped):
                 if entry.is_dir(follow_symlinks=False):
                     pending.append(entry.path[len(root) :])
                 elif not entry.is_file(follow_symlinks=False) and stat.S_ISFIFO(os.lstat(entry).st_mode):
@@ -88,8 +89,6 @@ def _look_up(thread: int, path: bytes) -> int:
 
 
 def _tops(root: bytes) -> list[bytes]:
-    """A directory that lies in a scratch folder is found there."""
     links = glob.glob(root + work.LINK.encode() + b"*")
     own = [os.fsdecode(os.readlink(link)) for link in links] or [WORK]
-    nested = tuple(f"{top}/" for top in SCRATCH)
-    return [os.fsencode(top) for top in (*own, *SCRATCH) if not top.startswith(nested)]
+    return [os.fsencode(top.rstrip("/")) for top in (*own, *SCRATCH)]

@@ -14,11 +14,12 @@ from msgspec.structs import replace
 from tidepool.drivers.sandbox import bubblewrap
 from tidepool.drivers.snapshot.platform import this_platform
 from tidepool.drivers.snapshot.runtime import SnapshotRuntime
+from tidepool.drivers.snapshot.unlisted import can_cover
 from tidepool.engine import building
 from tidepool.model.errors import TidepoolError
 from tidepool.model.fleet import Offer
 from tidepool.model.process_limits import ProcessLimits
-from tidepool.model.spec import SNAPSHOTS
+from tidepool.model.spec import SNAPSHOTS, UNLISTED
 
 log = logging.getLogger(__name__)
 
@@ -48,7 +49,7 @@ class Offering:
             self._retry_at = time.monotonic() + self._retry_seconds
             self._retry_seconds = min(2 * self._retry_seconds, LONGEST_RETRY_SECONDS)
         else:
-            features = (*self._without.features, SNAPSHOTS)
+            features = (*self._without.features, SNAPSHOTS, *[UNLISTED] * can_cover())
             self._latest = replace(
                 self._without, features=features, platform=this_platform(), limits=_hard_limits()
             )

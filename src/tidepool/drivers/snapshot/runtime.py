@@ -18,6 +18,7 @@ from tidepool.drivers.interface import (
     Sandbox,
     Source,
 )
+from tidepool.drivers.sandbox.memory_folders import NARROW, keeps_wide_positions
 from tidepool.drivers.sandbox.runtime import BaseRuntime
 from tidepool.drivers.snapshot import layout, old_logs, plan, proof, rehearsal
 from tidepool.drivers.snapshot.capture import add_processes, declining_if_too_large
@@ -39,6 +40,8 @@ class SnapshotRuntime(BaseRuntime):
             await asyncio.to_thread(this_platform)
         except NoEngine as error:
             raise TidepoolError(Code.UNFIT_MACHINE, str(error)) from error
+        if not keeps_wide_positions(folder):
+            raise TidepoolError(Code.UNFIT_MACHINE, NARROW)
         await proof.save_and_restore(self, folder)
 
     async def lay_inputs(

@@ -14,6 +14,7 @@ from tidepool.drivers.interface import Launch
 from tidepool.drivers.sandbox import bubblewrap, own_files
 from tidepool.drivers.sandbox.folders import open_under
 from tidepool.drivers.sandbox.init import wires
+from tidepool.drivers.snapshot.unlisted import is_hidden
 from tidepool.files.containers import ROOT
 from tidepool.model import workdirs
 from tidepool.model.job_paths import SCRATCH, SCRATCH_FOLDERS
@@ -56,7 +57,7 @@ class Tripwires:
         self._empty |= {
             at: is_folder for at, is_folder in given.added.items() if _is_lacking(launch, at, own)
         }
-        self._paths = [os.fsencode(at) for at in (*inside, *self._empty)]
+        self._paths = [os.fsencode(at) for at in (*inside, *self._empty) if not is_hidden(launch.spec, at)]
         self._namespace: int | None = None
         self._lock = threading.RLock()
 

@@ -8,6 +8,7 @@ from tidepool.drivers.sandbox import bubblewrap
 from tidepool.drivers.snapshot import placeholders
 from tidepool.drivers.snapshot.sandbox import SnapshotSandbox
 from tidepool.drivers.snapshot.tripwires import Tripped, Tripwires
+from tidepool.drivers.snapshot.unlisted import Covers, Misused
 from tidepool.model.errors import TidepoolError
 from tidepool.model.job import Cause, Outcome
 from tidepool.model.job_paths import SCRATCH_FOLDERS
@@ -21,6 +22,7 @@ class WatchedSandbox(SnapshotSandbox):
 
     _placeholders: placeholders.Watch | None = None
     _wires: Tripwires | None = None
+    _covers: Covers | None = None
     _is_deaf = _has_ended = False
 
     async def freeze(self) -> Frozen | None:
@@ -63,9 +65,22 @@ class WatchedSandbox(SnapshotSandbox):
     async def _before_start(self, init: int) -> None:
         try:
             if self._wires:
-                await in_thread(self._wires.arm, init)
+                await in_thread(self._arm, self._wires, init)
+        except Misused as why:
+            self._end(Outcome(Cause.CANNOT_START, 127, str(why)))
         except OSError as error:
             self._end(Outcome(Cause.HOST_FAULT, detail=f"it cannot watch unsent folders: {error}"))
+
+    def _arm(self, wires: Tripwires, init: int) -> None:
+        self._uncover()
+        if self._launch.spec.unlisted:
+            self._covers = Covers(self._launch, init)
+        wires.arm(init)
+
+    def _uncover(self) -> None:
+        covers, self._covers = self._covers, None
+        if covers:
+            covers.close()
 
     async def _run_once(self) -> Outcome:
         self._listen()
@@ -84,6 +99,7 @@ class WatchedSandbox(SnapshotSandbox):
             watch.close()
         if self._wires:
             self._wires.close()
+        self._uncover()
         super()._clear_away()
 
     def _listen(self) -> None:
@@ -119,8 +135,12 @@ class WatchedSandbox(SnapshotSandbox):
 
     def _judge_wires(self) -> Outcome | None:
         try:
+            if self._covers:
+                self._covers.save()
             if self._wires:
                 self._wires.check(goes_on=not self._has_ended)
+        except Misused as why:
+            return Outcome(Cause.EXITED, 1, str(why))
         except Tripped as why:
             return Outcome(Cause.EXITED, 1, f"{why}. Declare what it needs there as an input")
         except OSError as error:

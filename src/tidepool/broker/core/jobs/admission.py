@@ -32,7 +32,7 @@ from tidepool.model.flavours import Flavour, choose_flavour
 from tidepool.model.fleet import HostState, Offer
 from tidepool.model.ids import JobId, UserName, task_of
 from tidepool.model.job import JobRecord, JobState
-from tidepool.model.spec import CONTENTS, NO_CONTAINER, SNAPSHOTS, VM, Bundle, JobSpec
+from tidepool.model.spec import CONTENTS, NO_CONTAINER, SNAPSHOTS, UNLISTED, VM, Bundle, JobSpec
 from tidepool.model.units import format_size
 from tidepool.model.views import RerunRequest, SubmitRequest, Submitted
 from tidepool.policy.fair_share import FairQueue
@@ -82,6 +82,8 @@ def _why_unsuited(demand: Demand, offers: Collection[Offer]) -> str:
         if not any(feature in offer.features for offer in offers):
             if feature == SNAPSHOTS:
                 return 'no host can take snapshots. Run `tidepool doctor` on one, or set checkpoint = "exit"'
+            if feature == UNLISTED:
+                return "you cannot list a folder above its files, and no host has /dev/fuse to watch it with"
             return f"no host, with its site controller, is of a release that knows `{feature}`"
     for label in demand.labels:
         if not any(label in offer.labels for offer in offers):

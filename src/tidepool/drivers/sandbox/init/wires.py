@@ -14,26 +14,36 @@ from tidepool.model.job_paths import WIRE
 
 SOURCE = f"/run/{WIRE}"  # which each of the others is bound from
 IN_DOUBT = "the machine's mounts changed during the check"
-_READ_ONLY_AND_INERT, _BIND, _EXPIRE_WITHOUT_FOLLOWING = 0xF, 0x1000, 0xC
+READ_ONLY_AND_INERT, _BIND, _EXPIRE_WITHOUT_FOLLOWING = 0xF, 0x1000, 0xC
 _GET_OWNER = 0xB701
 
 
-def mounted(process: str = "/proc/self", proc: "int | None" = None) -> "set[bytes]":
+def mount_points(process: str = "/proc/self", proc: "int | None" = None, having: str = "") -> "set[bytes]":
     with open(os.open(f"{process}/mountinfo", os.O_RDONLY, dir_fd=proc), "rb") as file:
-        points = [line.split(b" ")[4] for line in file if f" - devpts {WIRE} ".encode() in line]
+        points = [line.split(b" ")[4] for line in file if having.encode() in line]
     return {each.decode("unicode_escape").encode("latin-1") for each in points}
+
+
+def mounted(process: str = "/proc/self") -> "set[bytes]":
+    """The wires, and the covers, which cannot be listed."""
+    return mount_points(process, having=f" {WIRE} ")
+
+
+def enter_owner_of(namespace: int) -> None:
+    checked(libc.setns(checked(libc.ioctl(namespace, _GET_OWNER)), 0))
 
 
 def main(namespace: int, new: "list[bytes]", count: int, goes_on: bool) -> None:
     """The agent runs it while the job is still. It prints a tripped wire's path, or b"", in `marshal`."""
     proc = os.open("/proc", os.O_PATH)
     b"-".decode("unicode_escape").encode("latin-1")  # no code may be loaded from the sandbox
-    checked(libc.setns(checked(libc.ioctl(namespace, _GET_OWNER)), 0))
+    enter_owner_of(namespace)
     checked(libc.setns(namespace, 0))
     if new:
         _make_source()
     else:
-        if len(new := sorted(mounted("self", proc) - {SOURCE.encode()})) != count:
+        new = sorted(mount_points("self", proc, f" - devpts {WIRE} ") - {SOURCE.encode()})
+        if len(new) != count:
             raise OSError("a tripwire has gone")
         for path in new:
             if _was_used(path):
@@ -46,7 +56,7 @@ def main(namespace: int, new: "list[bytes]", count: int, goes_on: bool) -> None:
 
 def _make_source() -> None:
     """Of devpts, since `df` passes over that, and it caches no absent name that a walk could stop at."""
-    at, flags = SOURCE.encode(), ctypes.c_ulong(_READ_ONLY_AND_INERT)
+    at, flags = SOURCE.encode(), ctypes.c_ulong(READ_ONLY_AND_INERT)
     checked(libc.mount(WIRE.encode(), at, b"devpts", flags, b"newinstance"))
     _arm(at)
     os.path.lexists(at + b"/absent")

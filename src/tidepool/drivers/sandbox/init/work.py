@@ -9,4 +9,4 @@ MOUNTS_VARIABLE = "TIDEPOOL_MOUNTS"
 LINK = "/run/tidepool-files/work"  # to the first mount, for engine/edits/inotify.h. The rest add a number.
 FOLDER = os.environ.get(VARIABLE, WORK)
 MOUNTS = (os.environ.get(MOUNTS_VARIABLE) or FOLDER).split("\n")
-WRITABLE = (*MOUNTS, *SCRATCH)  # those are first, as they may lie within these
+WRITABLE = (*sorted(MOUNTS, reverse=True), *SCRATCH)  # each before any that it lies in

@@ -34,9 +34,7 @@ def is_live(path: bytes) -> bool:
 
 
 def mount_points() -> list[bytes]:
-    with open("/proc/self/mountinfo", "rb") as file:
-        points = {line.split(b" ")[4].decode("unicode_escape").encode("latin-1") for line in file}
-    return sorted(filter(os.path.exists, points - wires.mounted()))
+    return sorted(filter(os.path.exists, wires.mount_points() - wires.mounted()))
 
 
 def find_wires() -> None:
