@@ -7,7 +7,7 @@ from contextlib import AbstractContextManager, contextmanager
 
 from tidepool.checkpoint.disk.version import Reader
 from tidepool.checkpoint.restore.arriving import Arriving
-from tidepool.checkpoint.tables.arrays import Array, in_parallel, np
+from tidepool.checkpoint.tables.arrays import PAGE, Array, in_parallel, np
 
 MOST_THREADS = 8
 _LEAST_BATCHES, _MOST_JOINED = 64, 4
@@ -31,18 +31,33 @@ class PageSource:
         step = min(len(small) // _LEAST_BATCHES, _MOST_JOINED) or 1
         return [np.concatenate(small[first : first + step]) for first in range(0, len(small), step)]
 
-    def read(self, rows: Array) -> Array:
+    def read(self, rows: Array, buffer: Array | None = None) -> Array:
         """The non-zero pages of those rows."""
         with self.guarding():
-            pages = self._reader.read(rows)
+            pages = self._reader.read(rows, buffer)
         self.on_read(rows, pages)
         self._is_read[rows] = True
         return pages
 
+    def read_each(self, batches: list[Array], take: Callable[[Array, Array], object]) -> None:
+        """On several threads. `take` gets rows and their pages, which last until it returns."""
+        most = max((int(self.manifest.page_counts[rows].sum()) for rows in batches), default=0)
+        buffers: list[Array] = []  # a new one for each batch would cost a tenth of a restore, in page faults
+
+        def read(rows: Array) -> None:
+            try:
+                buffer = buffers.pop()
+            except IndexError:
+                buffer = np.empty((most, PAGE), np.uint8)
+            take(rows, self.read(rows, buffer))
+            buffers.append(buffer)
+
+        in_parallel(read, batches, MOST_THREADS)
+
     def read_rest(self) -> None:
         """Reads the rows that nobody has wanted, so that the whole version has been verified."""
         with self.guarding():
-            in_parallel(self.read, self.batches(np.flatnonzero(~self._is_read)), MOST_THREADS)
+            self.read_each(self.batches(np.flatnonzero(~self._is_read)), lambda rows, pages: None)
 
     @contextmanager
     def guarding(self) -> Iterator[None]:

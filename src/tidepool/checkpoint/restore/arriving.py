@@ -31,14 +31,14 @@ class Arriving(ExitStack):
     def batches(self, rows: Array) -> list[Array]:
         return batches_of(self.manifest, rows)
 
-    def read(self, rows: Array) -> Array:
+    def read(self, rows: Array, buffer: Array | None = None) -> Array:
         while not self._stored:
             with self._having(rows) as arrival, suppress(BadCopy):
                 if not arrival:
                     break
-                return arrival.writer.read_rows(self.manifest, arrival.table, rows)
+                return arrival.writer.read_rows(self.manifest, arrival.table, rows, buffer)
             self._await_whole()  # only a stored version can be set aside
-        return self._reader().read(rows)
+        return self._reader().read(rows, buffer)
 
     def _await_whole(self) -> None:
         with self._having(None):

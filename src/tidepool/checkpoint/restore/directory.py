@@ -16,8 +16,8 @@ from typing import TypeAlias
 from tidepool.checkpoint.disk.pages import write_all, write_pages
 from tidepool.checkpoint.disk.room import full_disk_as_no_room
 from tidepool.checkpoint.disk.version import READ_PAGES
-from tidepool.checkpoint.pages import MOST_THREADS, PageSource
-from tidepool.checkpoint.tables.arrays import PAGE, Array, in_parallel, np
+from tidepool.checkpoint.pages import PageSource
+from tidepool.checkpoint.tables.arrays import PAGE, Array, np
 from tidepool.checkpoint.tables.entries import Entry, Kind
 from tidepool.checkpoint.tables.manifest import Manifest
 from tidepool.checkpoint.tree import remove_tree
@@ -117,10 +117,10 @@ class _Content:
         else:
             os.ftruncate(descriptor, entry.size)
             batches = self._pages.batches(np.arange(first, first + entry.rows))
-            in_parallel(partial(self._write_rows, descriptor, entry.size), batches, MOST_THREADS)
+            self._pages.read_each(batches, partial(self._write_rows, descriptor, entry.size))
 
-    def _write_rows(self, descriptor: int, size: int, rows: Array) -> None:
-        write_pages(descriptor, size, self._manifest.page_places(rows), self._pages.read(rows))
+    def _write_rows(self, descriptor: int, size: int, rows: Array, pages: Array) -> None:
+        write_pages(descriptor, size, self._manifest.page_places(rows), pages)
 
     def _small_content(self, row: int) -> memoryview:
         if row not in self._ahead:

@@ -6,9 +6,9 @@ import os
 from collections.abc import Iterator
 from pathlib import Path
 
-from tidepool.checkpoint.pages import MOST_THREADS, PageSource
+from tidepool.checkpoint.pages import PageSource
 from tidepool.checkpoint.restore.directory import restore
-from tidepool.checkpoint.tables.arrays import BLOCK, PAGE, Array, consecutive_runs, in_parallel, np
+from tidepool.checkpoint.tables.arrays import BLOCK, PAGE, Array, consecutive_runs, np
 from tidepool.checkpoint.tables.entries import Kind
 from tidepool.checkpoint.tables.manifest import Manifest
 from tidepool.checkpoint.tables.spans import Spans, pages_of, spans_of
@@ -47,12 +47,11 @@ class PinnedFiles(ListedFiles):
         restore(self._pages, directory, self.entries)
 
     def deliver(self, name: str, wanted: Spans, take: Take) -> None:
-        def deliver(rows: Array) -> None:
-            pages, runs = self.read(rows), spans_of(self.manifest.page_places(rows)) * PAGE
+        def deliver(rows: Array, pages: Array) -> None:
             self.bytes_read += pages.nbytes
-            take(runs, pages.reshape(-1))
+            take(spans_of(self.manifest.page_places(rows)) * PAGE, pages.reshape(-1))
 
-        in_parallel(deliver, self._batches(name, wanted), MOST_THREADS)
+        self._pages.read_each(self._batches(name, wanted), deliver)
 
     def _runs_over(self, name: str, start: int, stop: int) -> Iterator[tuple[int, memoryview]]:
         for some in self._batches(name, np.array([[start, stop]])):
