@@ -167,6 +167,17 @@ def test_pages_that_find_no_memory_are_packed_before_they_go_to_the_disk(
             write_at(work / "state", page * PAGE, content("text", PAGE, rng.getrandbits(32)))
 
 
+def test_what_was_packed_for_the_disk_is_sent_as_it_is(runner, work):
+    (work / "state").write_bytes(content("text", MIB))
+    sealed, _ = (follower := tracker_of(runner, work)).capture(None, Limits(0)).seal(1, 1)
+    with open(f"/proc/self/fd/{follower.held.pool.file}", "rb") as file:
+        spilled = file.read()
+    frames = sealed.whole(np.arange(len(sealed.manifest)))
+    sent = [bytes(each) for frame in frames for each in packs.Packs.parse(frame.payload).each()]
+    assert len(sent) == 16
+    assert all(each[16:] in spilled for each in sent)  # after its digest
+
+
 @pytest.mark.parametrize("at", [16, 22, 200])
 def test_a_spilled_pack_that_the_disk_changes_is_never_sealed(runner, work, at):
     (work / "state").write_bytes(content("text", MIB))

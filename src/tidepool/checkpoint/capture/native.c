@@ -241,6 +241,15 @@ static int gather_pack(const Pool *pool, void *packer, const uint32_t *slots, si
     return 0;
 }
 
+int begins_pack(uint32_t slot) { return is_packed(slot) && slot % PAGES == 0; }
+
+/* Reads the pack that some of those slots begin, if it takes less room than their pages. Returns how many, or 0. */
+size_t read_pack(const Pool *pool, const uint32_t *slots, size_t count, char *out) {
+    size_t first = slots[0] % PACKED / PAGES, run = run_length(slots, count < PAGES ? count : PAGES);
+    if (!begins_pack(slots[0]) || pool->pack_slots[first] >= run) return 0;
+    return move(0, pool->file, out, pool->pack_slots[first] * PAGE, first * PAGE) ? 0 : run;
+}
+
 /* Slot 0 is a page of zeros. Pages from the file come with no guarantee. */
 int gather(const Pool *pool, void *packer, const uint32_t *slots, size_t count, char *pages) {
     for (size_t i = 0, run; i < count; i += run) {

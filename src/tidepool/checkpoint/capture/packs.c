@@ -15,6 +15,8 @@ typedef struct { Print digest; uint32_t size; uint16_t codec, count; } Head;
 
 void fingerprint(const void *key, const void *pages, size_t count, Print *prints); /* in native.c */
 int gather(const void *pool, void *packer, const uint32_t *slots, size_t count, void *pages);
+int begins_pack(uint32_t slot);
+size_t read_pack(const void *pool, const uint32_t *slots, size_t count, void *out);
 
 /* One thread's libzstd and scratch space. The functions come from the library that Python has loaded. */
 typedef struct {
@@ -230,6 +232,17 @@ static size_t size_in(uint64_t address) { return (address >> 14 & 4095) * UNIT; 
 /* Pages that a runner holds, with the fingerprints that they had in the job. */
 typedef struct { const void *pool, *key; const uint32_t *slots; const Print *prints; } Held;
 
+/* What was packed for the overflow file is sent as it is. Returns its size, and shortens `run` to its pages, or 0. */
+static size_t reuse(const Held *held, size_t first, size_t *run, uint8_t *out) {
+    Head head;
+    size_t count = read_pack(held->pool, held->slots + first, *run, out);
+    if (count) memcpy(&head, out, sizeof head);
+    if (count && head.count == count && sizeof head + head.size < count * PAGE)
+        return *run = count, (sizeof head + head.size + UNIT - 1) / UNIT * UNIT;
+    for (count = 1; count < *run && !begins_pack(held->slots[first + count]);) count++;
+    return *run = count, 0;
+}
+
 /* Packs `count` pages, which are either `in` or `held`, and gives their addresses. A pack ends where `spans` changes,
  * or at `most` pages. Returns the size of all, or 0 if one did not unpack to its pages. */
 size_t pack(Packer *packer, const uint8_t *in, const Held *held, const int64_t *spans, size_t count, size_t most,
@@ -237,9 +250,10 @@ size_t pack(Packer *packer, const uint8_t *in, const Held *held, const int64_t *
     size_t at = packer->trusted_pages = 0; /* so that the same pages always give the same packs */
     for (size_t first = 0, run; first < count; first += run) {
         for (run = 1; run < most && first + run < count && spans[first + run] == spans[first];) run++;
-        if (held && gather(held->pool, packer, held->slots + first, run, packer->gathered)) return 0;
+        size_t size = held ? reuse(held, first, &run, out + at) : 0;
+        if (held && !size && gather(held->pool, packer, held->slots + first, run, packer->gathered)) return 0;
         const uint8_t *pages = held ? packer->gathered : in + first * PAGE;
-        size_t size = pack_run(packer, pages, run, out + at);
+        if (!size) size = pack_run(packer, pages, run, out + at);
         Print digest = digest_of(packer->digest_key, out + at, size), prints[MOST_PAGES];
         memcpy(out + at, &digest, sizeof digest);
         const uint8_t *again = open_pack(packer, out + at, size, run - 1); /* after the digest, which then has no gap */
