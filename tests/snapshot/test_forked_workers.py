@@ -1,11 +1,14 @@
 """What forked workers share is compared once, and again only where something may have changed it."""
 
+import asyncio
 import os
 
 import pytest
 
 from tests.snapshot.test_memory import TOOLS
+from tidepool.drivers.sandbox.guards import counting, usage
 from tidepool.drivers.snapshot.memory import sharing, writes
+from tidepool.model.job import Cause
 
 PROGRAM = f"""{TOOLS}
 first, second = new(4 * MIB), new(4 * MIB, PRIVATE | NORESERVE)  # which cannot become one mapping
@@ -49,11 +52,11 @@ time.sleep(1000)
 async def test_every_way_of_changing_shared_pages_is_seen(start, monkeypatch, can_watch):
     compared, lenders = [], sharing._lenders
 
-    def counting(memories, all_places):
+    def counted(memories, all_places):
         compared[-1] += sum(map(sharing.size_of, all_places))
         return lenders(memories, all_places)
 
-    monkeypatch.setattr(sharing, "_lenders", counting)
+    monkeypatch.setattr(sharing, "_lenders", counted)
     if not can_watch:
         monkeypatch.setattr(writes, "_HANDSHAKE", bytes(24))
     elif tuple(map(int, os.uname().release.split(".")[:2])) < (6, 7):
@@ -71,3 +74,23 @@ async def test_every_way_of_changing_shared_pages_is_seen(start, monkeypatch, ca
     assert job.stdout == "y" * 10 + " True\n"
     assert compared[0] > 9 * 2048
     assert (max(compared[1], compared[3]) < compared[0] / 3) == can_watch, compared
+
+
+async def test_their_memory_is_counted_seldom_until_they_copy_it(start, monkeypatch):
+    counts, count = [], usage.check_memory
+    monkeypatch.setattr(usage, "check_memory", lambda *given: counts.append(1) or count(*given))
+    monkeypatch.setattr(counting, "DEAR_SECONDS", 0)
+    monkeypatch.setattr(counting, "SHARE", 1e-9)
+    program = """
+put(at := new(60 * MIB), b"x" * 60 * MIB), os.fork(), os.fork(), time.sleep(0.3), move()
+for page in range(at, at + 60 * MIB, P): put(page, b"y")
+time.sleep(1000)
+"""
+    job = await start(python=TOOLS + program, memory=160 * 2**20)
+    assert await job.at_move()
+    await asyncio.sleep(1)
+    before = len(counts)
+    await asyncio.sleep(1.5)
+    assert len(counts) <= before + 1
+    job.go_on()
+    assert (await asyncio.wait_for(job.finish(), 60)).outcome.cause is Cause.MEMORY_LIMIT

@@ -93,6 +93,8 @@ def measure_shape(shape: Shape, plan: Plan, figures: Figures) -> None:
     job.wait_for_first_save()
     if filling > 15:  # that save, which is due at 20 s, may have come before the job had its shape
         job.save()
+    job.evict("cold")
+    first_peak = job.agents_peak()
     for _ in range(plan.saves):
         job.evict("cold")
         spent = job.save()
@@ -100,7 +102,8 @@ def measure_shape(shape: Shape, plan: Plan, figures: Figures) -> None:
         figures["cpu"].append(spent["cpu"])
         figures["read"].append(spent["read"] / 1e6)
     figures["size"].append(shape.size / GB)
-    figures["memory"].append(job.agents_peak() / shape.size)
+    figures["memory"].append(max(first_peak, peak := job.agents_peak()) / shape.size)
+    figures["memory/after the first save"].append(peak / shape.size)
     if plan.restores:
         seconds = job.lose_host()
         require(job.finish() == b"step\nright\n", "the restored job found every word right")

@@ -38,11 +38,16 @@ _DELETED_MAPPING = rb"(?m)^(\w+)-(\w+) \S+ (\w+) \S+ (\d+) +(%s)/.* \(deleted\)$
 Entry = tuple[int, int, int, str]  # a device and inode, its 512-byte blocks, and its path if that is known
 
 
+def memory_limit(launch: Launch) -> int:
+    """For its processes, beside any directory that is in memory."""
+    own = launch.limits.memory
+    return min(own, launch.memory_room - launch.use.directory) if launch.memory_room else own
+
+
 def check_memory(pids: list[int], launch: Launch) -> Outcome | None:
     """Counts resident pages, apart from those of files: the kernel's to take back, or the directory's."""
-    files, limit = launch.use.directory if launch.memory_room else 0, launch.limits.memory
-    if launch.memory_room and pids:
-        limit = min(limit, launch.memory_room - files)
+    files = launch.use.directory if launch.memory_room else 0
+    limit = memory_limit(launch) if pids else launch.limits.memory
     segments, detached = _system_v(pids[0]) if pids else (0, 0)
     # The second count is slower, and shares out the pages that forked processes have in common.
     for file, names in (("status", ("RssAnon", "RssShmem")), ("smaps_rollup", ("Pss_Anon", "Pss_Shmem"))):

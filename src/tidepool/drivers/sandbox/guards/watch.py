@@ -8,6 +8,7 @@ from tidepool.drivers.interface import OUT_OF_MEMORY, Launch
 from tidepool.drivers.sandbox import bubblewrap
 from tidepool.drivers.sandbox.cgroups import JobCgroup
 from tidepool.drivers.sandbox.guards import host_memory, usage
+from tidepool.drivers.sandbox.guards.counting import MemoryCount
 from tidepool.drivers.sandbox.guards.disk_errors import DiskErrors
 from tidepool.drivers.sandbox.init import sleeper
 from tidepool.model.job import Cause, Outcome
@@ -40,6 +41,7 @@ class Watch:
         self._slept = time.clock_gettime(time.CLOCK_BOOTTIME) - self._began
         self._next_disk_check = self._disk_check_seconds = 0.0
         self._kernel_kills = host_memory.kernel_kills()
+        self._memory = MemoryCount(launch)
         self._disk_errors = DiskErrors(_folders_read(launch))
         self._killer: host_memory.Killer | None = None
         self._next_search = self._unhurried_at = 0.0
@@ -61,7 +63,7 @@ class Watch:
             return Outcome(Cause.TOO_LARGE, detail=f"it made files in {bubblewrap.LOOKS}")
         if self._cgroup:
             self._cgroup.resize(memory_for_cgroup(launch))
-        if (verdict := usage.check_memory(pids, launch)) and launch.memory_room:
+        if (verdict := self._memory.check(pids)) and launch.memory_room:
             self._next_disk_check = 0.0  # the excess may be a mapped file that has grown
             verdict = self._check_disk(pids) or usage.check_memory(pids, launch)
         verdicts = verdict or self._check_unseen_memory(pids), self._check_disk(pids)
