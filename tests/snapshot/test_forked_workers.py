@@ -2,12 +2,13 @@
 
 import asyncio
 import os
+import time
 
 import pytest
 
 from tests.snapshot.test_memory import TOOLS
 from tidepool.drivers.sandbox.guards import counting, usage
-from tidepool.drivers.snapshot.memory import sharing, writes
+from tidepool.drivers.snapshot.memory import collector, sharing, writes
 from tidepool.model.job import Cause
 
 PROGRAM = f"""{TOOLS}
@@ -94,3 +95,37 @@ time.sleep(1000)
     assert len(counts) <= before + 1
     job.go_on()
     assert (await asyncio.wait_for(job.finish(), 60)).outcome.cause is Cause.MEMORY_LIMIT
+
+
+@pytest.mark.parametrize("meanwhile", ["before", "after"])
+async def test_a_long_comparison_is_made_while_the_job_runs(start, monkeypatch, meanwhile):
+    """The job changes its pages in every way before that comparison has read them, or just after."""
+    compared, lenders = [], sharing._lenders
+
+    def let_it_change():
+        job.go_on()
+        deadline = time.monotonic() + 60
+        while not (job.work / "waiting").exists():
+            assert time.monotonic() < deadline
+            time.sleep(0.01)
+
+    def counted(memories, all_places):
+        compared.append(sum(map(sharing.size_of, all_places)))
+        if len(compared) == 1 and meanwhile == "before":
+            let_it_change()
+        found = lenders(memories, all_places)
+        if len(compared) == 1 and meanwhile == "after":
+            let_it_change()
+        return found
+
+    if tuple(map(int, os.uname().release.split(".")[:2])) < (6, 7):
+        pytest.skip("this kernel cannot track writes")
+    monkeypatch.setattr(sharing, "_lenders", counted)
+    monkeypatch.setattr(collector, "MOST_COMPARED_PAGES", 2048)
+    job = await start(python=PROGRAM)
+    assert await job.at_move()
+    await job.restore(await job.save())
+    job.go_on()
+    assert await job.until(lambda: job.stdout.endswith("\n"))
+    assert job.stdout == "y" * 10 + " True\n"
+    assert len(compared) == 2

@@ -97,10 +97,7 @@ class SnapshotSandbox(Life[SnapshotRun]):
 
     async def resume(self) -> None:
         self._frozen = None
-        if self._is_held:
-            self._is_held = False
-            await self._ask("resume")
-            await self._with_calls(Calls.unpark)
+        await self._let_go()
         await asyncio.to_thread(self._memory.release)
         self._safe_point, self._pause_began = None, -inf
         self.set_due(self._due)
@@ -109,10 +106,22 @@ class SnapshotSandbox(Life[SnapshotRun]):
     def _image(self) -> Path:
         return self._launch.directory / layout.IMAGE
 
+    async def _let_go(self) -> None:
+        if self._is_held:
+            self._is_held = False
+            await self._ask("resume")
+            await self._with_calls(Calls.unpark)
+
     async def _dump(self) -> Frozen | None:
         if not (self._init() and (channels := self._channels)):
             return None
-        kind, text = await self._hold()
+        (kind, text), ran = await self._hold(may_put_off=True), 0.0
+        if kind == "put off":
+            await self._let_go()
+            began, self._pause_began = time.monotonic(), -inf
+            await asyncio.to_thread(self._memory.compare)
+            ran = time.monotonic() - began
+            kind, text = await self._hold()
         if kind == "failed" and text.startswith(_WAS_ENDING):
             kind, text = await self._hold()
         output = await asyncio.to_thread(channels.drain)
@@ -129,9 +138,11 @@ class SnapshotSandbox(Life[SnapshotRun]):
         open_files, stack, text = f"{text} ".split(" ", 2)
         limits, text = ProcessLimits(int(open_files), int(stack)), text.strip()
         reads, essentials, self._essentials = text and f"{text} {machine.pid_era()}", self._essentials, {}
-        return Frozen(output.stdout, output.stderr, self._platform, virtual_files, reads, essentials, limits)
+        return Frozen(
+            output.stdout, output.stderr, self._platform, virtual_files, reads, essentials, limits, ran
+        )
 
-    async def _hold(self) -> tuple[str, str]:
+    async def _hold(self, may_put_off: bool = False) -> tuple[str, str]:
         try:
             await asyncio.to_thread(self._begin_image)
         except OSError as error:
@@ -153,7 +164,8 @@ class SnapshotSandbox(Life[SnapshotRun]):
                 if path := await asyncio.to_thread(orphaned_locks.doubtful_file, self._image):
                     return "declined", f"The job's mapping of {path} may hold a lock whose taker has ended."
                 await asyncio.to_thread(self._host_files.gather, self._image, init)
-                await asyncio.to_thread(self._memory.gather, init)
+                if not await asyncio.to_thread(self._memory.gather, init, may_put_off):
+                    return "put off", ""
                 self._essentials = await asyncio.to_thread(self._copy_essentials)
             except (OSError, ValueError) as error:
                 return "failed", str(error)

@@ -26,10 +26,15 @@ class JobMemory:
         self.release()
         self._collector = Collector(self._image, self._writes)
 
-    def gather(self, init: int) -> None:
-        """Sets `extracts`, while the job is held. Raises `Declined` or `OSError`."""
+    def gather(self, init: int, may_put_off: bool) -> bool:
+        """Sets `extracts` while the job is held, or says that it must `compare` first. See `Collector`."""
         assert self._collector is not None
-        self.extracts = self._collector.finish(init)
+        self.extracts = self._collector.finish(init, may_put_off)
+        return bool(self.extracts)
+
+    def compare(self) -> None:
+        assert self._collector is not None
+        self._collector.compare()
 
     def essentials(self) -> dict[str, Pieces]:
         """After `gather`: the little that a restore itself reads."""

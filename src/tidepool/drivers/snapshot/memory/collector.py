@@ -9,7 +9,8 @@ import struct
 import threading
 import time
 from collections import defaultdict
-from contextlib import ExitStack
+from collections.abc import Callable
+from contextlib import ExitStack, suppress
 from functools import partial
 from pathlib import Path
 from typing import NamedTuple
@@ -46,6 +47,7 @@ from tidepool.drivers.snapshot.memory.wire import Flag, Kind, Request, Server
 from tidepool.drivers.snapshot.memory.writes import WriteWatch
 
 LONGEST_SECONDS = 240.0  # from a dump's start, so that a snapshot is given up within five minutes
+MOST_COMPARED_PAGES = 2**22  # in a pause, of all processes together. That takes about a second.
 _VIEW = struct.Struct("2Q")
 
 
@@ -72,17 +74,24 @@ class Collector(Server):
         self._views: dict[str, list[_View]] = defaultdict(list)
         self._extracts: dict[str, Extract] = {}
         self._index = index.Index({}, {})
+        self._put_off: Callable[[], dict[str, Share]] | None = None
         super().__init__(image)
 
-    def finish(self, init: int) -> dict[str, Extract]:
-        """Once the dump is complete, and while the job is held. Raises `Declined` or `OSError`."""
+    def finish(self, init: int, may_put_off: bool) -> dict[str, Extract]:
+        """Once the dump is complete, and while the job is held. Raises `Declined` or `OSError`.
+
+        It gives nothing if it has put off a long comparison. Then let the job run, `compare`, and dump again.
+        """
         with self._turn:
             self.stop()
             if self.error or self._is_closed:
                 raise OSError(f"its memory was not handed over ({self.error})")
             ids = _ids_here(init)
             self._ids = {name: ids.get(pid, 0) for pid, (name, _) in self._spaces.items()}
-            self._add_processes({name: space for name, space in self._spaces.values() if len(space.mappings)})
+            spaces = {name: space for name, space in self._spaces.values() if len(space.mappings)}
+            self._add_processes(spaces, may_put_off)
+            if self._put_off:
+                return {}
             for name, views in self._views.items():
                 self._add_views(name, views)
             if len(content := msgspec.msgpack.encode(self._index)) > index.MAX_BYTES:
@@ -91,6 +100,12 @@ class Collector(Server):
             write_all(file, memoryview(content), 0)
             self._extracts[index.NAME] = Extract(file, len(content))
             return self._extracts
+
+    def compare(self) -> None:
+        """Those pages were marked first, so the next snapshot will know of any that has been written."""
+        with self._turn, suppress(OSError):  # a process has ended, or unmapped some
+            if self._put_off and not self._is_closed:
+                self._writes.learn(self._put_off())
 
     def essentials(self) -> dict[str, Pieces]:
         """The index, each vDSO, which CRIU parses, and each copy of the shim, which runs in a restore."""
@@ -144,7 +159,7 @@ class Collector(Server):
         self._open.callback(os.close, kept := os.dup(file))
         return kept
 
-    def _add_processes(self, spaces: dict[str, Space]) -> None:
+    def _add_processes(self, spaces: dict[str, Space], may_put_off: bool) -> None:
         """The largest can share no more pages than the others do."""
         (kept, same), found = self._writes.recall(spaces), dict[str, tuple[Spans, Spans]]()
 
@@ -172,10 +187,17 @@ class Collector(Server):
                 places = shared + bases[name][within, None]
                 places = union([places[is_heritable[within] & (places[:, 0] < MOST_FAMILIES * FAMILY_PAGES)]])
             candidates[name] = space.memory, places
+        if may_put_off and sum(size_of(places) for _, places in candidates.values()) > MOST_COMPARED_PAGES:
+            wanted = {name: places for name, (_, places) in candidates.items()}
+            if self._writes.mark(spaces, wanted, self._offered) > MOST_COMPARED_PAGES:
+                self._put_off = partial(find_shares, candidates, kept)
+                return
         shares = find_shares(candidates, kept)
         for name, space in spaces.items():
             self._add_process(name, space, *found[name], shares[name], bases[name], same.get(name))
-        self._writes.remember(spaces, shares, self._offered)
+        pages = {name: union([its.lent, its.elsewhere()]) for name, its in shares.items()}
+        self._writes.mark(spaces, pages, self._offered)
+        self._writes.learn(shares)
 
     def _add_process(
         self,

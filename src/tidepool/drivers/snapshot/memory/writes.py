@@ -22,6 +22,7 @@ from tidepool.checkpoint.tables.spans import (
     meet,
     no_spans,
     outside,
+    size_of,
     union,
 )
 from tidepool.drivers.snapshot.memory.residence import Space
@@ -50,7 +51,7 @@ class WriteWatch:
     def recall(self, spaces: dict[str, Space]) -> tuple[dict[str, Share], dict[str, Spans]]:
         """The last snapshot's shares that still hold, and the pages that it read and that are unwritten.
 
-        It forgets both, until `remember`.
+        It forgets both, until `learn`.
         """
         shares, self._shares, self._unwritten, self._registered = self._shares, {}, {}, {}
         self.since, self.now = self.now, next(_moments)
@@ -66,27 +67,31 @@ class WriteWatch:
         same = {name: outside(its, shares[name].elsewhere()) for name, its in self._unwritten.items()}
         return still_true(shares, self._unwritten), same
 
-    def remember(self, spaces: dict[str, Space], shares: dict[str, Share], offered: dict[str, int]) -> None:
-        """`offered` has a new userfaultfd for each process that has or shares much."""
+    def mark(self, spaces: dict[str, Space], shared: dict[str, Spans], offered: dict[str, int]) -> int:
+        """Counts the marks. `offered` has a new userfaultfd for each process that has or shares much."""
+        counts = []
 
         def mark(name: str) -> None:
             with suppress(OSError):  # as before Linux 6.7. What has no mark is compared again.
                 if name not in self._watches:
                     fcntl.ioctl(offered[name], _API, _HANDSHAKE)
                     self._watches[name] = os.dup(offered[name])
-                share = self._shares[name] = shares[name]
-                pages = union([share.lent, share.elsewhere()], self._unwritten.get(name))
+                pages = union([shared[name]], self._unwritten.get(name))
                 if len(pages := pages[np.diff(pages)[:, 0] >= _LEAST_PAGES]):
-                    self._protect(
-                        name, self._register(name, _mappings(spaces[name], _WATCHABLE), pages), True
-                    )
+                    pages = self._register(name, _mappings(spaces[name], _WATCHABLE), pages)
+                    self._protect(name, pages, True)
+                    counts.append(size_of(pages))
 
-        names = list(shares.keys() & (offered.keys() | self._watches.keys()))
+        names = list(shared.keys() & (offered.keys() | self._watches.keys()))
         in_parallel(mark, names, MAX_THREADS, are_long=True)
-        self._unwritten = {}
+        return sum(counts)
+
+    def learn(self, shares: dict[str, Share]) -> None:
+        """What was shared when the pages were marked. The job need not be held."""
+        self._shares, self._unwritten = {name: shares[name] for name in shares if name in self._watches}, {}
 
     def watch(self, name: str, space: Space, quiet: Spans) -> None:
-        """After `remember`, once those pages have been read.
+        """After `learn`, once those pages have been read.
 
         A mark would split a huge page at its first write, and keep small ones from being joined.
         """
