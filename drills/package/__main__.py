@@ -4,7 +4,6 @@ The first run builds the system in FOLDER. The desktop can reach only the drill'
 machine's KVM is never used.
 """
 
-import ctypes
 import shutil
 import sys
 from pathlib import Path
@@ -14,9 +13,7 @@ import click
 from drills.desktop.__main__ import CHECKOUT, run
 from drills.package import machine
 from drills.package.life import JOURNAL, Life
-from drills.package.pool import ADDRESS, Pool
-
-_CLONE_NEWNET = 0x40000000
+from drills.package.pool import Pool, enter_own_network
 
 
 @click.command()
@@ -32,9 +29,7 @@ def main(suite: str, folder: Path) -> None:
         run(CHECKOUT / "scripts/package", revision, work / "packages")
     run("mke2fs", "-q", "-t", "ext4", "-d", work / "packages", work / "media", "400M")
     shutil.rmtree(work / "packages")
-    assert ctypes.CDLL(None).unshare(_CLONE_NEWNET) == 0
-    run("ip", "link", "set", "lo", "up")
-    run("ip", "address", "add", ADDRESS, "dev", "lo")
+    enter_own_network()
     pool = Pool(work)
     life = Life(system, work, pool)
     try:

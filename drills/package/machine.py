@@ -41,13 +41,16 @@ done
 MOST_SECONDS = 1200
 
 
-def build(suite: str, folder: Path) -> None:
+def build(suite: str, folder: Path, package: Path | None = None) -> None:
     if (folder / "disk").exists():
         return
     if not (root := folder / "root").exists():
         run("mmdebstrap", f"--include={','.join(PACKAGES)}", suite, root)
     for name, text in FILES.items():
         (root / name).write_text(text)
+    if package:  # which takes minutes under emulation
+        shutil.copy(package, root / "tmp/tidepool.deb")
+        run("chroot", root, "env", "-u", "TMPDIR", "dpkg", "--install", "/tmp/tidepool.deb")
     run("systemctl", f"--root={root}", "--quiet", "enable", "systemd-networkd")
     for name in ("vmlinuz", "initrd.img"):
         shutil.copy(root / name, folder)

@@ -1,5 +1,6 @@
 """The rest of the pool, which runs natively: its servers, and a host in each of two other labs."""
 
+import ctypes
 import json
 import os
 import subprocess
@@ -8,6 +9,12 @@ from pathlib import Path
 from typing import Any
 
 ADDRESS = "192.0.2.1"  # on the loopback device of the drill's own network namespace
+_CLONE_NEWNET = 0x40000000
+
+
+def enter_own_network() -> None:
+    assert ctypes.CDLL(None).unshare(_CLONE_NEWNET) == 0
+    subprocess.run(f"ip link set lo up && ip address add {ADDRESS} dev lo", shell=True, check=True)
 
 
 class Pool:

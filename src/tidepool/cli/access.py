@@ -27,14 +27,14 @@ from tidepool.model.views import JoinGrant, Role
 _is_id = re.compile(f"[0-9a-f]{{{TOKEN_ID_CHARACTERS}}}").fullmatch
 
 
-def _lifetime(text: str) -> float:
+def lifetime(text: str) -> float:
     if not 0 < (seconds := parse_duration(text)) <= MAX_SECONDS:
         raise TidepoolError(Code.INVALID, "A token lasts from a second to ten years, or else for ever.")
     return seconds
 
 
 _expires = click.option(
-    "--expires", type=Parsed("duration", _lifetime), help="After this long, such as 90d. Default: never."
+    "--expires", type=Parsed("duration", lifetime), help="After this long, such as 90d. Default: never."
 )
 
 

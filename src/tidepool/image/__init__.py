@@ -1,1 +1,1 @@
-"""Guest images for virtual machines. See docs/vms.md."""
+"""Images of Debian: for jobs in virtual machines (docs/vms.md), and for hosts (docs/images.md)."""

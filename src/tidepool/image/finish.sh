@@ -2,22 +2,9 @@
 # Runs inside a new Debian system. It moves the kernel and a small initrd to /boot/out, and trims the rest.
 set -eu
 
-release=$(ls /lib/modules)
-stage=/boot/stage
-mkdir -p /boot/out $stage/bin $stage/dev $stage/modules $stage/root /work
-cp "/boot/vmlinuz-$release" /boot/out/kernel
-cp "$(command -v busybox)" $stage/bin/
-
-# Numbered, so that each is loaded after those that it needs.
-modprobe --all --show-depends --set-version "$release" \
-    virtio_pci virtio_blk virtio_console virtio_balloon virtio_rng crc32c_generic ext4 squashfs overlay |
-    awk '$1 == "insmod" && !seen[$2]++ { print 100 + NR, $2 }' |
-    while read -r number module; do
-        case $module in
-        *.xz) busybox xzcat "$module" ;;
-        *) cat "$module" ;;
-        esac >"$stage/modules/$number.ko"
-    done
+. /boot/initrd.sh
+mkdir /work
+begin_initrd virtio_pci virtio_blk virtio_console virtio_balloon virtio_rng crc32c_generic ext4 squashfs overlay
 
 # The host puts the guest's real init in the parcel, so an image does not age with Tidepool.
 cat >$stage/init <<'INIT'
@@ -31,8 +18,7 @@ busybox tar -xf /dev/vdc -C /root/run
 busybox mount -o move /dev /root/dev
 exec busybox switch_root /root /usr/bin/python3 -I -S /run/tidepool/init.py
 INIT
-chmod +x $stage/init
-(cd $stage && find . | sort | busybox cpio -o -H newc) >/boot/out/initrd
+pack_initrd
 
 echo 'job:x:1000:1000:Tidepool job:/tmp:/bin/sh' >>/etc/passwd
 echo 'job:x:1000:' >>/etc/group

@@ -1,0 +1,264 @@
+"""What machines that start from the host's image go through, beside a pool that runs natively."""
+
+import shutil
+import subprocess
+import sys
+import threading
+import time
+from collections.abc import Callable
+from functools import partial
+from http.server import SimpleHTTPRequestHandler, ThreadingHTTPServer
+from pathlib import Path
+from typing import Any, NamedTuple
+
+from drills.desktop.system import say
+from drills.host_image.machines import Desktop, Emulated, computer, erase, secure_boot
+from drills.package.life import until
+from drills.package.machine import HOSTNAME, Machine
+from drills.package.pool import ADDRESS, Pool
+
+# Its state is in its memory alone, unless it is asked to save and exit.
+CHAIN = """
+import hashlib, os, pickle, sys, time
+steps, pause, megabytes = int(sys.argv[1]), float(sys.argv[2]), int(sys.argv[3])
+ballast, saves = bytearray(b"x") * (megabytes << 20), "TIDEPOOL_DUE" in os.environ and sys.argv[4] == "exit"
+first, digest = pickle.load(open("state", "rb")) if os.path.exists("state") else (0, b"")
+for step in range(first, steps):
+    if saves and step > first and os.path.exists(os.environ["TIDEPOOL_DUE"]):
+        with open("state", "wb") as file:
+            pickle.dump((step, digest), file)
+        sys.exit(85)
+    digest = hashlib.sha256(digest + ballast[step::4096][:64]).digest()
+    print(step, digest.hex(), flush=True)
+    time.sleep(pause)
+"""
+STEPS = 150
+
+
+class Campus:
+    def __init__(self, images: Path, work: Path, pool: Pool) -> None:
+        self.images, self.work, self.pool = images, work, pool
+        self.machines: list[Emulated | Machine] = []
+        self._web: ThreadingHTTPServer | None = None
+        (work / "chain.py").write_text(CHAIN)
+
+    def switch_off(self) -> None:
+        for machine in self.machines:
+            machine.cut_power()
+        if self._web:
+            self._web.shutdown()
+            self._web.server_close()
+
+    def renew(self, kind: str, *flags: str) -> None:
+        began = time.monotonic()
+        self.pool.tidepool("image", "renew", str(self.images / kind), *flags)
+        say(f"The {kind} image got a new token in {time.monotonic() - began:.1f} s.")
+
+    def give_lab(self, kind: str, lab: str, *flags: str) -> None:
+        self.renew(kind, "--campus=north", f"--lab={lab}", "--flags=--label desk", *flags)
+
+    def desktop(self, serial: int) -> Desktop:
+        self.machines.append(desktop := Desktop(self.images / "qcow2", self.work / f"desktop{serial}", serial))
+        return desktop
+
+    def netboot(self, serial: int | None, *disk: str) -> Emulated:
+        if not self._web:
+            files = partial(SimpleHTTPRequestHandler, directory=str(self.images / "netboot"))
+            self._web = ThreadingHTTPServer((ADDRESS, 8000), files)
+            threading.Thread(target=self._web.serve_forever, daemon=True).start()
+        log, nic = self.work / f"{len(self.machines)}.log", f",bootfile=http://{ADDRESS}:8000/boot.ipxe"
+        self.machines.append(machine := computer(log, serial, "-boot", "n", *disk, nic=nic))
+        return machine
+
+    def hosts(self, lab: str) -> dict[str, Any]:
+        return {each["name"]: each for each in self.pool.json("hosts") if each["lab"] == lab}
+
+    def ready(self, lab: str) -> str:
+        """Waits for the lab's one host that is."""
+
+        def names() -> list[str]:
+            return [name for name, each in self.hosts(lab).items() if each["state"] == "ready"]
+
+        until(names)
+        [name] = names()
+        return name
+
+    def submit(self, *flags: str, checkpoint: str = "snapshot", megabytes: int = 1) -> str:
+        needs = (f"--memory={megabytes + 200}MB", "--disk=200MB", "--checkpoint-every=20s", "-i", "chain.py")
+        command = ("python3", "chain.py", str(STEPS), "1", str(megabytes), checkpoint)
+        return self.pool.tidepool("submit", *needs, f"--checkpoint={checkpoint}", *flags, "--", *command)
+
+    def status(self, job: str) -> Any:
+        return self.pool.json("status", job)
+
+    def saved_on(self, job: str, *hosts: str) -> None:
+        """Waits until one of them has run it, and saved more of its output."""
+        until(lambda: self.status(job)["host"] in hosts)
+        before = self.status(job)["output_bytes"]
+        until(lambda: self.status(job)["output_bytes"] > before)
+        assert self.status(job)["state"] == "running" and self.status(job)["host"] in hosts
+
+    def ends_exactly(self, job: str, *hosts: str) -> None:
+        self.pool.tidepool("wait", job, "--timeout=20m")
+        command = [sys.executable, "-c", CHAIN, str(STEPS), "0", "1", "snapshot"]
+        assert self.pool.tidepool("logs", job) == subprocess.check_output(command, text=True).strip()
+        last = self.pool.json("history", job)["instances"][-1]
+        assert self.status(job)["host"] in hosts and last["resumed_from"]
+        say(f"Job {job}'s lines are those of an undisturbed run.\n{self.pool.tidepool('history', job)}")
+
+
+def power(campus: Campus) -> None:
+    """Snapshots come from a native host to a guest and to a netbooted host, and go back as those lose power.
+
+    That host is emulated too, since no emulated CPU's snapshot resumes on one with other registers.
+    """
+    pool, work = campus.pool, campus.work
+    campus.give_lab("qcow2", "guests")
+    campus.give_lab("netboot", "pcs")
+    machines = {"guests": campus.desktop(1), "pcs": campus.netboot(2, *erase(work / "disk"))}
+    subprocess.run(["mke2fs", "-q", "-t", "ext4", work / "media", "8M"], check=True)
+    native = Machine(campus.images / "native", campus.images / "native/disk", work / "media", 3, keep=False)
+    campus.machines.append(native)
+    native.sh(f"echo {pool.token('library')} >/etc/tidepool/token")
+    native.sh("""echo 'FLAGS="--always --label desk --cores 2 --slots 2"' >>/etc/tidepool/join.conf""")
+    native.sh("systemctl start tidepool-join")
+    names = [campus.ready(lab) for lab in machines]
+    campus.ready("library")
+    say(f"All have joined.\n{pool.tidepool('hosts')}")
+
+    for lab in machines:
+        pool.tidepool("drain", lab)
+    jobs = [campus.submit("--label=desk") for _ in machines]
+    for job in jobs:
+        campus.saved_on(job, HOSTNAME)
+    for lab in machines:
+        pool.tidepool("undrain", lab)
+    pool.tidepool("drain", "library")
+    for job in jobs:
+        campus.saved_on(job, *names)
+    assert {campus.status(job)["host"] for job in jobs} == set(names)
+    pool.tidepool("undrain", "library")
+    for machine in machines.values():
+        machine.cut_power()
+    say("Each went on from the native host's snapshot, and saved its own. Both have lost power.")
+    for job in jobs:
+        campus.ends_exactly(job, HOSTNAME)
+
+
+def erased(campus: Campus) -> None:
+    """A netbooted host is erased twice while it has a job's only copy in reach."""
+    pool, disk = campus.pool, campus.work / "disk"
+    campus.give_lab("netboot", "pcs", "--expires=1s")
+    pc = campus.netboot(1, *erase(disk))
+    until(lambda: pc.has_said("expired"))
+    assert not campus.hosts("pcs")
+    say("With a token that had expired, it did not join.")
+    pc.cut_power()
+    campus.renew("netboot")
+    pc = campus.netboot(1, *erase(disk))
+    name = campus.ready("pcs")
+    for night in (1, 2):
+        enrolment = campus.hosts("pcs")[name]["enrolment"]
+        pool.tidepool("drain", "lab1")
+        pool.tidepool("drain", "lab2")
+        job = campus.submit(checkpoint="exit")
+        until(lambda: campus.status(job)["host"] == name)  # noqa: B023
+        pool.tidepool("undrain", "lab1")
+        campus.saved_on(job, name)
+        pool.tidepool("hold", job)
+        until(lambda: campus.status(job)["state"] == "held")  # noqa: B023
+        until(lambda: _holders(campus, job) == {name, "holder1"})  # noqa: B023
+        pool.stop("holder1")
+        pc.cut_power()
+        shutil.move(disk, campus.work / "old")
+        pc = campus.netboot(1, *erase(disk))
+        until(lambda: campus.hosts("pcs")[name]["enrolment"] > enrolment)  # noqa: B023
+        assert campus.ready("pcs") == name and len(campus.hosts("pcs")) == 1
+        pool.tidepool("release", job)
+        time.sleep(20)
+        status = campus.status(job)
+        assert status["state"] != "running" and not _holders(campus, job), status
+        say(f"Night {night}: it has its name again, and its old copy does not count: {status['reason']}")
+        pool.tidepool("drain", "pcs")
+        pool.tidepool("undrain", "lab2")
+        pool.start("holder1", "host")
+        campus.ends_exactly(job, "holder1", "holder2")
+        pool.tidepool("undrain", "pcs")
+    pc.cut_power()
+    enrolment = campus.hosts("pcs")[name]["enrolment"]
+    campus.netboot(2, *erase(disk))
+    until(lambda: len(campus.hosts("pcs")) == 2)
+    assert campus.hosts("pcs")[name]["enrolment"] == enrolment
+    say(f"While it was off, another machine joined as itself.\n{pool.tidepool('hosts')}")
+
+
+def _holders(campus: Campus, job: str) -> set[str]:
+    return {each["host"] for each in campus.status(job)["holders"] if each["in_touch"]}
+
+
+def owner(campus: Campus) -> None:
+    """The owner of a guest's desktop comes back, and later needs all of its memory."""
+    pool = campus.pool
+    campus.give_lab("qcow2", "guests")
+    desktop = campus.desktop(1)
+    name = campus.ready("guests")
+    job = campus.submit("--label=desk", megabytes=800)
+    campus.saved_on(job, name)
+    before, began = desktop.guest_mb(), time.monotonic()
+    desktop.set(is_locked=False)
+    while not desktop.has_said("Not lent") or campus.hosts("guests")[name]["state"] == "ready":
+        assert time.monotonic() < began + 30
+        time.sleep(0.1)
+    say(f"The pool knew of the owner's return after {time.monotonic() - began:.1f} s.")
+    until(lambda: desktop.guest_mb() < before - 800)
+    say(f"After {time.monotonic() - began:.0f} s, the guest had {desktop.guest_mb()} of its {before} MB.")
+    time.sleep(20)
+    say(f"It keeps {desktop.guest_mb()} MB.")
+    desktop.set(is_locked=True)
+    campus.saved_on(job, name)
+    began = time.monotonic()
+    desktop.set(is_locked=False, free_mb=500)
+    while desktop.guest_mb():
+        assert time.monotonic() < began + 5
+        time.sleep(0.02)
+    say(f"When memory ran short, all of it was back in {time.monotonic() - began:.1f} s.")
+    enrolment = campus.hosts("guests")[name]["enrolment"]
+    desktop.set(is_locked=True)
+    campus.ends_exactly(job, name)
+    assert campus.hosts("guests")[name]["enrolment"] == enrolment
+    assert pool.json("history", job)["instances"][0]["unsaved_seconds"] < 5
+    desktop.process.terminate()
+    assert desktop.process.wait(120) == 0 and desktop.has_said("Power down")
+    say("It came back as the same host, and powered off when its script was stopped.")
+
+
+def strangers(campus: Campus) -> None:
+    """Two machines that cannot be told apart: one with Hyper-V's disk under Secure Boot, and one with none."""
+    pool, disk = campus.pool, campus.work / "host.vhdx"
+    campus.give_lab("vhdx", "pcs")
+    campus.give_lab("netboot", "pcs")
+    shutil.copy(campus.images / "vhdx/host.vhdx", disk)
+    devices = ("-drive", f"file={disk},format=vhdx", *secure_boot(campus.work / "variables"))
+    campus.machines.append(first := computer(campus.work / "first.log", None, *devices))
+    name = campus.ready("pcs")
+    first.cut_power()
+    campus.netboot(None)
+    until(lambda: len(hosts := campus.hosts("pcs")) == 2 and all(each["offer"] for each in hosts.values()))
+    offers = {each: host["offer"] for each, host in campus.hosts("pcs").items() if not host["enrolment"]}
+    assert "snapshots" in offers[name]["features"] and not offers.pop(name)["is_diskless"]
+    assert [each["is_diskless"] for each in offers.values()] == [True]
+    say(f"Neither replaced the other.\n{pool.tidepool('hosts')}")
+
+
+class Scene(NamedTuple):
+    play: Callable[[Campus], None]
+    formats: tuple[str, ...]
+    has_native: bool = False
+
+
+SCENES = {
+    "power": Scene(power, ("qcow2", "netboot"), has_native=True),
+    "erased": Scene(erased, ("netboot",)),
+    "owner": Scene(owner, ("qcow2",)),
+    "strangers": Scene(strangers, ("vhdx", "netboot")),
+}
