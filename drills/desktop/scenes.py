@@ -133,8 +133,7 @@ def shared() -> None:
         assert "private-argument" in sh(look, check=False), look
         assert "private-argument" not in sh(f"{other} {look}", check=False), look
     say(f"Root sees the job's argument in six ways, and another user in none.\n{doctor('Privacy')}")
-    agent = sh("systemctl show --value -p MainPID tidepool-host")
-    assert "hidepid" not in sh(f"grep ' /proc ' /proc/{agent}/mounts | tail -n 1")
+    assert "systemd-journald" in sh(f"{other} ps -e -o args") and "hidepid" not in sh("cat /proc/mounts")
 
     def quota(kilobytes: int) -> None:
         limits = struct.pack("8QI4x", kilobytes, *[0] * 7, 1)
@@ -164,7 +163,8 @@ def shared() -> None:
     say(f"Failed units: {sh('systemctl --failed --no-legend') or 'none'}")
     sh(f"tidepool host leave {HOST} --yes")
     assert not re.search("hidepid|resgid", sh("cat /proc/mounts"))
-    say("Leaving undid both mounts' options.")
+    assert not os.path.exists("/sys/fs/bpf/tidepool")
+    say("Leaving undid the mount's option, and took the programs out of the kernel.")
 
 
 SCENES = {

@@ -58,7 +58,9 @@ class Campus:
         self.renew(kind, "--campus=north", f"--lab={lab}", "--flags=--label desk", *flags)
 
     def desktop(self, serial: int) -> Desktop:
-        self.machines.append(desktop := Desktop(self.images / "qcow2", self.work / f"desktop{serial}", serial))
+        self.machines.append(
+            desktop := Desktop(self.images / "qcow2", self.work / f"desktop{serial}", serial)
+        )
         return desktop
 
     def netboot(self, serial: int | None, *disk: str) -> Emulated:
@@ -233,7 +235,7 @@ def owner(campus: Campus) -> None:
 
 
 def strangers(campus: Campus) -> None:
-    """Two machines that cannot be told apart: one with Hyper-V's disk under Secure Boot, and one with none."""
+    """Two machines with the same numbers: one has Hyper-V's disk and Secure Boot, and the other no disk."""
     pool, disk = campus.pool, campus.work / "host.vhdx"
     campus.give_lab("vhdx", "pcs")
     campus.give_lab("netboot", "pcs")

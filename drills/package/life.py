@@ -9,12 +9,14 @@ from typing import Any
 
 from drills.desktop.__main__ import run
 from drills.desktop.system import CHAIN, HOST, say
+from drills.package import privacy
 from drills.package.machine import HOSTNAME, MOST_SECONDS, Machine
 from drills.package.pool import Pool
 
 MASTER, CLONE = 1, 2  # serial numbers
 STEPS = 180
 MOST_LOST_SECONDS = 10.0
+UBUNTUS_PROFILE = "/usr/share/apparmor/extra-profiles/bwrap-userns-restrict"
 JOURNAL = "journalctl --no-pager -o cat -b -u"
 
 
@@ -63,6 +65,10 @@ class Life:
                 "! command -v cc pip && . /etc/os-release && echo $PRETTY_NAME, $(uname -r), $(python3 -V)"
             )
         )
+        if self.sh(f"ls {UBUNTUS_PROFILE}", check=False) == UBUNTUS_PROFILE:
+            self.sh(f"cp {UBUNTUS_PROFILE} /etc/apparmor.d && systemctl reload apparmor")
+            assert "unpriv_bwrap" in self.sh("bwrap --bind / / cat /proc/self/attr/current")
+            say("Its bubblewrap is confined as Ubuntu's is.")
         self._install(0)
         assert self.sh("systemctl is-active 'tidepool-*'; ls /var/lib/tidepool 2>/dev/null", False) == ""
         self.sh(f"echo {self._pool.token('library')} >/etc/tidepool/token")
@@ -104,6 +110,10 @@ class Life:
         say(f"{pool.tidepool('history', job)}\nThe upgrade lost {first['unsaved_seconds']:.1f} s of work.")
         assert second["resumed_from"] > saved and first["unsaved_seconds"] < MOST_LOST_SECONDS
         assert list(self._hosts("--outdated")) == [HOSTNAME]
+        until(lambda: self.sh("pgrep -fx 'python3 chain.py'", check=False))
+        looks = Path(privacy.__file__).read_text()
+        say(self.sh(f"python3 - $(pgrep -ofx 'python3 chain.py') chain.py <<'END'\n{looks}END"))
+        self.sh("! grep hidepid /proc/mounts")
         return job
 
     def _image_again(self, job: str) -> None:
@@ -123,10 +133,11 @@ class Life:
         say(f"The job's {STEPS} lines are those of an undisturbed run.")
 
     def _remove(self) -> None:
-        self.sh("grep -q hidepid /proc/mounts; apt-get remove -y tidepool")
+        self.sh("test -d /sys/fs/bpf/tidepool && apt-get remove -y tidepool")
         until(lambda: not self._ready())
         self.sh(f"test -e {HOST}/credentials/node.key -a -e /etc/tidepool/token -a ! -e /usr/lib/tidepool")
         self.sh("! pgrep -u tidepool && ! grep -E 'hidepid|resgid' /proc/mounts")
+        self.sh("! test -e /sys/fs/bpf/tidepool")
         enrolment = self._hosts()[self._name]["enrolment"]
         self._install(1)
         until(self._ready)

@@ -14,7 +14,7 @@ from drills.desktop.__main__ import TCG, run
 # No compiler, no pip, and nothing that only the package needs but bubblewrap, which GNOME brings.
 PACKAGES = (
     *("linux-image-amd64", "systemd-sysv", "udev", "dbus", "polkitd", "libpam-systemd", "apparmor"),
-    *("iproute2", "procps", "python3", "bubblewrap"),
+    *("iproute2", "procps", "python3", "bubblewrap", "apparmor-profiles"),
 )
 HOSTNAME = "lab-pc"
 CPU = "SandyBridge,check=off"  # on the "max" of QEMU 7.2 without AVX2, apt meets an illegal instruction

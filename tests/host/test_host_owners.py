@@ -91,6 +91,30 @@ def test_logind_is_not_asked_again_until_the_sessions_change_unless_a_person_has
     assert not machine.senses.is_calm() and machine.senses.in_use()
 
 
+SCREEN = "Class=user State=active IdleHint=no LockedHint=no Type=x11 User=1000"
+LOCKED_DESKTOPS = [
+    ([SCREEN.replace("LockedHint=no", "LockedHint=yes")], "sleep", False),
+    ([SCREEN], "xscreensaver-gfx", False),
+    ([SCREEN], "i3lock", False),
+    ([SCREEN], "xscreensaver", True),
+    ([SCREEN.replace("1000", "1001")], "i3lock", True),
+    ([SCREEN, SCREEN], "i3lock", True),
+    ([SCREEN, SCREEN.replace("x11", "tty")], "i3lock", True),
+]
+
+
+@pytest.mark.parametrize(("sessions", "program", "in_use"), LOCKED_DESKTOPS)
+def test_a_locked_screen_is_idle_though_it_never_says_so(machine, sessions, program, in_use):
+    machine.log_in("user active no")
+    answer = "\n\n".join(each.replace(" ", "\n") for each in sessions)
+    machine.write("bin/loginctl", f"#!/bin/sh\necho '{answer}'\n")
+    machine.write("proc/5000000/status", "Name:\tx\nState:\tS (sleeping)\nUid:\t1000\t0\t0\t0\n")
+    machine.write("proc/5000000/comm", f"{program[:15]}\n")
+    assert machine.senses.in_use() is in_use
+    machine.write("proc/5000000/comm", "")
+    assert machine.senses.in_use() is (in_use or program != "sleep")
+
+
 def test_a_failing_logind_is_not_taken_for_idle(machine):
     machine.log_in("user active yes")
     machine.write("bin/loginctl", "#!/bin/sh\nexit 1\n")

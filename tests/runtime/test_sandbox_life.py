@@ -404,7 +404,7 @@ async def test_a_failed_probe_names_the_apparmor_step_where_it_applies(tmp_path,
     monkeypatch.setattr(process.shutil, "which", lambda _: "/bin/false")
     monkeypatch.setattr(process, "APPARMOR_SWITCH", tmp_path / "switch")
     process.APPARMOR_SWITCH.write_text("1\n")
-    with pytest.raises(TidepoolError, match="bwrap-userns-restrict"):
+    with pytest.raises(TidepoolError, match="profile tidepool /usr/lib/tidepool/bin/bwrap flags"):
         await process.ProcessRuntime().probe(tmp_path)
 
 

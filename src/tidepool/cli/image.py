@@ -32,7 +32,11 @@ _mirror = click.option("--mirror", metavar="URL", help="A Debian archive.  [defa
 _campus = click.option("--campus", help="The campus of the lab that it joins.")
 _lab = click.option("--lab", help="The lab that it joins.")
 _expires = click.option(
-    "--expires", type=Parsed("duration", lifetime), default="30d", show_default=True, help="Of its join token."
+    "--expires",
+    type=Parsed("duration", lifetime),
+    default="30d",
+    show_default=True,
+    help="Of its join token.",
 )
 _flags = click.option("--flags", metavar="TEXT", help="More flags for `host join`, such as '--label gcc'.")
 _NOT_IN_AN_IMAGE = ("hours", "idle_command", "name", "advertise", "replace")
@@ -87,7 +91,7 @@ def host(
 ) -> None:
     """Make DIR a Debian that lends itself: a guest for QEMU or Hyper-V, or one that boots from the network.
 
-    Needs what `image build` needs, and for a guest qemu-utils and fdisk. With a lab, it is for administrators.
+    Needs what `image build` needs, and for a guest qemu-utils and fdisk. A lab needs an administrator.
     """
     wanted = _checked(HostImage(kind, campus or "", lab or "", flags or ""))
     if system["disk"] < LEAST_DISK:

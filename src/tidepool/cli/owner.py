@@ -1,5 +1,6 @@
 """`tidepool host`: all that a machine's owner does. docs/owners.md describes it."""
 
+import pwd
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -26,7 +27,7 @@ from tidepool.model.units import counted, format_rate, format_size, parse_rate
 from tidepool.model.views import Role
 from tidepool.node.folder import Folder, writing_in
 from tidepool.node.machine import host_settings
-from tidepool.node.service import is_the_services
+from tidepool.node.service import USER, is_the_services
 
 
 @click.group()
@@ -145,6 +146,17 @@ def host_join(
 def host_run(directory: Path) -> None:
     """Run the host's agent in DIR until it is told to stop."""
     run_folder(Role.HOST, directory)
+
+
+@host.command("hide-jobs", hidden=True)
+def host_hide_jobs() -> None:
+    """For tidepool-privacy.service."""
+    from tidepool.host import privacy
+
+    try:
+        privacy.hide(pwd.getpwnam(USER).pw_uid)
+    except (OSError, KeyError) as error:
+        raise click.ClickException(f"Cannot hide jobs: {error}. It takes root, and BPF with BTF.") from None
 
 
 @host.command("reclaim")

@@ -59,7 +59,7 @@ def require_tools(*tools: str) -> None:
 def bootstrap(
     work: Path, packages: Sequence[str], suite: str, mirror: str | None, finish: str, compressor: str
 ) -> None:
-    """Makes a system in which the script `finish` has run, and puts it into `image` with all of its /boot/out.
+    """Makes a system in which the script `finish` has run, and puts it into `image` with its /boot/out.
 
     The script finds our files, and any in `work/given`, in /boot.
     """

@@ -14,12 +14,14 @@ install -m 644 -t /etc/systemd/system ./*.service
 install -D -m 644 wired.network /etc/systemd/network/wired.network
 install -D -m 644 join.conf /etc/systemd/system/tidepool-join.service.d/image.conf
 install -D -m 644 host.conf /etc/systemd/system/tidepool-host.service.d/image.conf
-printf '[Time]\nFallbackNTP=\n' >>/etc/systemd/timesyncd.conf  # it asks only those that DHCP names
+printf '[Time]\nFallbackNTP=_gateway\n' >>/etc/systemd/timesyncd.conf  # unless DHCP names one: nothing off the campus
 printf 'LLMNR=no\nMulticastDNS=no\n' >>/etc/systemd/resolved.conf
 sed -i 's/^ExecStart=.*/& --any/' /lib/systemd/system/systemd-networkd-wait-online.service  # a card may have no cable
 printf '[Journal]\nForwardToConsole=yes\nTTYPath=/dev/ttyS0\nRuntimeMaxUse=8M\n' >>/etc/systemd/journald.conf
 systemctl enable systemd-networkd systemd-resolved tidepool-listen tidepool-host
-systemctl mask getty@ serial-getty@ systemd-firstboot systemd-binfmt tidepool-reserve  # it has no logins
+systemctl mask getty@ serial-getty@  # nobody can log in
+systemctl mask systemd-firstboot systemd-binfmt e2scrub_reap e2scrub_all.timer tidepool-reserve
+rm /lib/systemd/system-generators/systemd-gpt-auto-generator  # it would mount what it finds
 ln -sf ../run/systemd/resolve/stub-resolv.conf /etc/resolv.conf
 printf '127.0.0.1 localhost\n::1 localhost\n' >/etc/hosts
 echo tidepool >/etc/hostname

@@ -125,14 +125,21 @@ def _make_disk(parts: Path, data_bytes: int) -> None:
     starts = (_GRUB_AT, _EFI_AT, _SETTINGS_AT, _SYSTEM_AT, data_at, data_at + data_bytes // MIB)
     types = {"grub": "21686148-6449-6E6F-744E-656564454649", "efi": "U", "settings": "L", "system": "L"}
     rows = zip((types | {"data": DATA_PARTITION}).items(), starts, starts[1:], strict=False)
-    table = (f"start={a}MiB,size={b - a}MiB,type={kind},name=tidepool-{name}\n" for (name, kind), a, b in rows)
+    table = (
+        f"start={a}MiB,size={b - a}MiB,type={kind},name=tidepool-{name}\n" for (name, kind), a, b in rows
+    )
     run(["sfdisk", "--label=gpt", "disk"], parts, given="".join(table))
     mbr, grub = (bytearray((parts / name).read_bytes()) for name in ("mbr", "grub"))
     struct.pack_into("<Q", mbr, _NEXT_IN_MBR, _GRUB_AT * MIB // SECTOR)
     struct.pack_into("<Q", grub, _NEXT_IN_GRUB, _GRUB_AT * MIB // SECTOR + 1)
     efi, system = ((parts / name).read_bytes() for name in ("efi", ROOT))
     with (parts / "disk").open("r+b") as disk:
-        for at, content in ((0, mbr[:_MBR_CODE_BYTES]), (_GRUB_AT, grub), (_EFI_AT, efi), (_SYSTEM_AT, system)):
+        for at, content in (
+            (0, mbr[:_MBR_CODE_BYTES]),
+            (_GRUB_AT, grub),
+            (_EFI_AT, efi),
+            (_SYSTEM_AT, system),
+        ):
             disk.seek(at * MIB)
             disk.write(content)
 

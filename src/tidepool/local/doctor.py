@@ -138,10 +138,12 @@ async def _snapshots(folder: Path) -> Finding:
 
 
 def _privacy(mounts: str, is_service: bool) -> Finding:
-    """Only `hidepid` hides a process's arguments, and only root can set it."""
+    """Only root can hide a process's arguments."""
     options = [words[3] for words in map(str.split, mounts.splitlines()) if words[1] == "/proc"]
     if any("hidepid=" in each for each in options[-1:]):
         return Finding("Privacy", True, "/proc has hidepid, so other users cannot see jobs' processes.")
+    if is_service and service.JOBS_ARE_HIDDEN.exists():
+        return Finding("Privacy", True, "Jobs' processes are closed to other users.")
     shown = (
         "Other users of this machine can see the arguments of jobs' programs in `ps`, but not their `env`."
     )

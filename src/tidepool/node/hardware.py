@@ -17,7 +17,7 @@ def this_machine() -> Hardware:
         _digest(_read(card / "address"))
         for card in SYS.glob("class/net/*")
         # Not a dock or a dongle, which goes from one machine to the next.
-        if (card / "device/subsystem").resolve().name in ("pci", "virtio")
+        if (card / "device/subsystem").resolve().name in ("pci", "virtio", "vmbus")
         and _read(card / "addr_assign_type") == _PERMANENT
     )
     return Hardware(_digest("\n".join(numbers)), tuple(sorted(cards))[:MAX_CARDS])

@@ -22,12 +22,9 @@ PACKAGE = Path("/usr/lib/tidepool")
 JOIN_UNIT = "tidepool-join.service"  # only the package has it
 POLKIT_RULE = Path("/etc/polkit-1/rules.d/50-tidepool.rules")
 DBUS_POLICY = Path("/etc/dbus-1/system.d/tidepool-dbus.conf")
+JOBS_ARE_HIDDEN = Path("/run/tidepool-privacy")  # while that unit is active
 HOST_HELPERS = ("tidepool-privacy.service", "tidepool-reserve.service", "tidepool-sleep.service")
 BACKUP_UNITS = ("tidepool-backup.timer", "tidepool-backup.service")
-# They do not run as root, and look at their clients' or their victims' processes.
-PROCESS_READERS = tuple(
-    f"{name}.service" for name in ("polkit", "rtkit-daemon", "earlyoom", "systemd-oomd", "colord", "geoclue")
-)
 _USUAL_PROGRAM = "/usr/local/bin/tidepool"
 
 
@@ -84,6 +81,8 @@ def start_service(role: Role) -> None:
     # Even a change to the same owner gives a running job's files a new time, and clears their setuid bits.
     only_roots = ["--from=root"] if is_the_services(HOME / role) else []
     _call("chown", "--recursive", "--no-dereference", *only_roots, f"{USER}:", str(HOME / role))
+    if role is Role.HOST:
+        _end_hidepid()
     if is_packaged():
         _remove_files(role)  # of an installation by pip, which would hide the package's
     else:
@@ -92,7 +91,6 @@ def start_service(role: Role) -> None:
     if role is Role.HOST:
         with suppress(KeyError):  # a desktop gives it to whoever sits there, and not to a service
             _call("usermod", "--append", "--groups", grp.getgrnam("kvm").gr_name, USER)
-        _restart_process_readers()
     _call("systemctl", "reenable", unit_name(role))
     _call("systemctl", "restart", unit_name(role), advice=f"See `journalctl -u {unit_name(role)}`.")
 
@@ -155,14 +153,10 @@ def _remove_files(role: Role) -> None:
     for each in (UNITS / unit_name(role), *others.get(role, ())):
         if not each.is_symlink():
             each.unlink(missing_ok=True)
-        if each.parent.name.endswith(".service.d"):
-            with suppress(OSError):  # it has the administrator's own files too
-                each.parent.rmdir()
 
 
 def _files_for_jobs() -> list[Path]:
-    readers = (UNITS / f"{name}.d" / "50-tidepool-proc.conf" for name in PROCESS_READERS)
-    return [*(UNITS / name for name in HOST_HELPERS), DBUS_POLICY, *readers]
+    return [*(UNITS / name for name in HOST_HELPERS), DBUS_POLICY]
 
 
 def _shield_jobs() -> None:
@@ -172,12 +166,15 @@ def _shield_jobs() -> None:
             path.parent.mkdir(parents=True)
             path.parent.chmod(0o755)
         if not path.is_symlink():
-            write_file(path, (files("tidepool.node") / "units" / path.name).read_bytes(), 0o644)
+            write_file(path, _text_of(path.name).encode(), 0o644)
 
 
-def _restart_process_readers() -> None:
-    """A pattern matches only a unit that is loaded, so one that is not installed is no error."""
-    _call("systemctl", "try-restart", *(f"{name[:-1]}[e]" for name in PROCESS_READERS))
+def _end_hidepid() -> None:
+    """Up to 0.5.1 a unit mounted /proc so, and some daemons had a file that gave them their own."""
+    if old := list(UNITS.glob("*.service.d/50-tidepool-proc.conf")):
+        _call("systemctl", "stop", HOST_HELPERS[0])
+    for each in old:
+        each.unlink()
 
 
 def _program() -> Path:

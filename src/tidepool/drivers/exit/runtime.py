@@ -26,10 +26,12 @@ OLDEST_LINUX = (5, 5)  # for seccomp to let a held call go on
 ARCHITECTURES = ("x86_64", "aarch64")  # whose system calls the sandbox knows by number
 APPARMOR_SWITCH = Path("/proc/sys/kernel/apparmor_restrict_unprivileged_userns")
 APPARMOR_FIX = (
-    "AppArmor restricts user namespaces here, as on Ubuntu 24.04. Allow them for bubblewrap, once:\n"
-    "  sudo apt install apparmor-profiles\n"
-    "  sudo cp /usr/share/apparmor/extra-profiles/bwrap-userns-restrict /etc/apparmor.d/\n"
-    "  sudo apparmor_parser -r /etc/apparmor.d/bwrap-userns-restrict"
+    "AppArmor restricts user namespaces here, as on Ubuntu. Install Tidepool's package, or give it a "
+    "bubblewrap of its own:\n"
+    f"  sudo install -D /usr/bin/bwrap {bubblewrap.OWN_COPY}\n"
+    f"  echo 'abi <abi/4.0>, profile tidepool {bubblewrap.OWN_COPY} flags=(unconfined) {{ userns, }}' "
+    "| sudo tee /etc/apparmor.d/tidepool\n"
+    "  sudo apparmor_parser -r /etc/apparmor.d/tidepool"
 )
 NAMESPACE_FIX = (
     "Jobs need bubblewrap 0.8 or newer, not setuid, and unprivileged user namespaces: see `bwrap --version` "
@@ -64,7 +66,7 @@ class ProcessRuntime(BaseRuntime):
         return nullcontext(launch.directory)
 
     async def start(self, launch: Launch) -> Sandbox:
-        return ProcessSandbox(shutil.which("bwrap") or "/usr/bin/bwrap", launch)
+        return ProcessSandbox(bubblewrap.program(), launch)
 
     async def try_job(self, spec: JobSpec, folder: Path, devices: tuple[Path, ...] = ()) -> Outcome:
         """Runs a short command of our own, and leaves nothing of it in `folder`."""
@@ -96,7 +98,7 @@ def _check_machine(folder: Path) -> None:
         )
     if tuple(map(int, re.findall(r"\d+", platform.release())[:2])) < OLDEST_LINUX:
         raise _unfit(f"its kernel is Linux {platform.release()}. Upgrade it to 5.5 or newer.")
-    if not shutil.which("bwrap"):
+    if not shutil.which(bubblewrap.program()):
         raise _unfit("bubblewrap is not installed. Install it with `sudo apt install bubblewrap`.")
     if not os.path.exists(bubblewrap.PYTHON):
         raise _unfit(f"{bubblewrap.PYTHON} is missing. Install it with `sudo apt install python3`.")

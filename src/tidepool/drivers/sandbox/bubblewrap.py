@@ -3,6 +3,7 @@
 import fnmatch
 import os
 import re
+import shutil
 from contextlib import ExitStack
 from dataclasses import dataclass, field
 from pathlib import Path, PurePosixPath
@@ -62,6 +63,12 @@ _ISOLATION = (
     *("--unshare-all", "--unshare-user", "--cap-drop", "ALL"),
     *("--uid", "1000", "--gid", "1000", "--die-with-parent", "--as-pid-1"),
 )
+# A copy, since Ubuntu's AppArmor profile for /usr/bin/bwrap denies what a restore needs.
+OWN_COPY = "/usr/lib/tidepool/bin/bwrap"
+
+
+def program() -> str:
+    return shutil.which(OWN_COPY) or shutil.which("bwrap") or "/usr/bin/bwrap"
 
 
 @dataclass(frozen=True)

@@ -10,7 +10,7 @@ from pathlib import Path
 
 from tidepool.checkpoint.tree import remove_tree
 from tidepool.checkpoint.virtual_files import Extract, VirtualFiles
-from tidepool.drivers.exit.runtime import is_under_apparmor
+from tidepool.drivers.exit.runtime import APPARMOR_FIX, is_under_apparmor
 from tidepool.drivers.interface import Declined, Frozen, Launch, Runtime, SafePoint
 from tidepool.drivers.sandbox import memory_folders
 from tidepool.drivers.sandbox.bubblewrap import PYTHON
@@ -25,11 +25,6 @@ KERNEL_FIX = (
     "Snapshots need a kernel with CONFIG_CHECKPOINT_RESTORE and CONFIG_TIME_NS, the modules nf_tables, "
     "unix_diag and tcp_diag, and `sysctl kernel.yama.ptrace_scope` below 3. "
     "A container must allow ptrace, mounts, and capabilities in a user namespace."
-)
-APPARMOR_FIX = (
-    "AppArmor denies a sandbox the capabilities in its own user namespace. In place of any other profile for "
-    "bubblewrap, put this in /etc/apparmor.d/bwrap, and load it with `sudo apparmor_parser -r`:\n"
-    "  abi <abi/4.0>, profile bwrap /usr/bin/bwrap flags=(unconfined) { userns, }"
 )
 _LEAST_MEMORY = 16 << 20  # free in /dev/shm, or the test job might not fit
 _SPEC = JobSpec((PYTHON, "-IS", "-c", Path(proof_job.__file__).read_text()), checkpoint="snapshot")

@@ -4,7 +4,6 @@ That happens beside the job, in a sandbox that is thrown away, and with only the
 reads. See journal/rehearsing-snapshots.md.
 """
 
-import shutil
 from bisect import bisect_left
 from collections.abc import Callable, Mapping
 from dataclasses import replace
@@ -15,6 +14,7 @@ from tidepool.checkpoint.tables.manifest import Manifest
 from tidepool.checkpoint.tree import remove_tree
 from tidepool.checkpoint.virtual_files import Pieces
 from tidepool.drivers.interface import Declined, Disturbed, Gauge, Launch, Use
+from tidepool.drivers.sandbox import bubblewrap
 from tidepool.drivers.sandbox.looks import LookFolder
 from tidepool.drivers.snapshot import layout, plan
 from tidepool.drivers.snapshot.run import REHEARSED
@@ -47,7 +47,7 @@ async def _try(
     try:
         hollow = await in_thread(_lay_out, manifest, essentials, is_thinned, folder / "state")
         beside = _beside(launch, folder, hollow)
-        sandbox = SnapshotSandbox(shutil.which("bwrap") or "/usr/bin/bwrap", beside, ANYWHERE)
+        sandbox = SnapshotSandbox(bubblewrap.program(), beside, ANYWHERE)
         try:
             outcome = await sandbox.next_event()
         finally:

@@ -1,7 +1,6 @@
 """The runtime of jobs with `checkpoint = "snapshot"`."""
 
 import asyncio
-import shutil
 from collections.abc import Awaitable, Callable, Mapping
 from contextlib import AbstractAsyncContextManager, nullcontext
 from pathlib import Path
@@ -18,6 +17,7 @@ from tidepool.drivers.interface import (
     Sandbox,
     Source,
 )
+from tidepool.drivers.sandbox import bubblewrap
 from tidepool.drivers.sandbox.memory_folders import NARROW, keeps_wide_positions
 from tidepool.drivers.sandbox.runtime import BaseRuntime
 from tidepool.drivers.snapshot import layout, old_logs, plan, proof, rehearsal
@@ -89,7 +89,7 @@ class SnapshotRuntime(BaseRuntime):
             raise TidepoolError(Code.UNFIT_MACHINE, "The host's OS release has just changed.")
         launch = await asyncio.to_thread(old_logs.adopt, launch)
         kind = WatchedSandbox if launch.spec.unsent else SnapshotSandbox
-        sandbox = kind(shutil.which("bwrap") or "/usr/bin/bwrap", launch, this_platform())
+        sandbox = kind(bubblewrap.program(), launch, this_platform())
         try:
             await sandbox.started()
         except BaseException:

@@ -9,11 +9,14 @@ from typing import NamedTuple
 from tidepool import process_tree
 from tidepool.drivers.sandbox import cgroups
 from tidepool.drivers.sandbox.guards import usage
+from tidepool.host.lending.lockers import Lockers
 from tidepool.host.lending.lost_counts import LostCounts
 
 LOGIND_SECONDS = 2.0
 MUCH_A_TICK = 100 << 10  # bytes written, which may keep the kernel's threads busy
 NEARLY_ALL = 0.9
+_PROPERTIES = ("Class", "State", "IdleHint", "LockedHint", "Type", "User")
+_GRAPHICAL = ("x11", "wayland")
 
 
 class _Ticks(NamedTuple):
@@ -36,6 +39,7 @@ class Senses:
         self._nobody_since: int | None = None  # the time of that folder, while no session is a person's
         self._has_battery = True
         self._lost_counts = LostCounts()
+        self._lockers = Lockers(root / "proc")
 
     def is_calm(self) -> bool:
         """Whether `in_use` and `on_battery` are sure to say no again. This alone does not block."""
@@ -71,7 +75,7 @@ class Senses:
         if not sessions:
             self._nobody_since = settled_at
             return False
-        question = ["show-session", "-pClass", "-pState", "-pIdleHint", *sessions]
+        question = ["show-session", *(f"-p{name}" for name in _PROPERTIES), *sessions]
         try:
             answer = subprocess.check_output(
                 [self._root / "bin/loginctl", *question],
@@ -82,7 +86,16 @@ class Senses:
         except (OSError, subprocess.SubprocessError):
             return None
         self._nobody_since = None if "Class=user" in answer else settled_at
-        return any(_is_at_work(session.split()) for session in answer.split("\n\n"))
+        described = (dict(line.partition("=")[::2] for line in each.split()) for each in answer.split("\n\n"))
+        people = [each for each in described if _is_a_persons(each)]
+        at_work = [
+            each for each in people if each.get("IdleHint") == "no" and each.get("LockedHint") != "yes"
+        ]
+        screens = [each["User"] for each in people if each.get("Type") in _GRAPHICAL]
+        # A locker shows only whose it is, and so says nothing of a user with two screens.
+        if all(each.get("Type") in _GRAPHICAL and screens.count(each["User"]) == 1 for each in at_work):
+            return not all(self._lockers.run_for(each["User"]) for each in at_work)
+        return True
 
     def other_cores(self) -> float | None:
         """How many cores were kept busy since the last call, by anything but this process and its jobs."""
@@ -134,9 +147,8 @@ def written_by_all(proc: Path = Path("/proc")) -> int:
     return sum(map(int, pages)) * os.sysconf("SC_PAGE_SIZE")
 
 
-def _is_at_work(session: list[str]) -> bool:
-    is_person = any(line.startswith("Class=user") for line in session)
-    return is_person and "IdleHint=no" in session and "State=closing" not in session
+def _is_a_persons(session: dict[str, str]) -> bool:
+    return session.get("Class", "").startswith("user") and session.get("State") != "closing"
 
 
 def _read(path: Path) -> str:

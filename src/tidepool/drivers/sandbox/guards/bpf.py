@@ -1,19 +1,25 @@
-"""Just enough of the kernel's BPF to run a small program at a tracepoint. All of it goes with the process."""
+"""Just enough of the kernel's BPF to run a small program. Unless pinned, it goes with the process."""
 
 import ctypes
+import errno
 import fcntl
 import os
 import struct
+from functools import cache
+from pathlib import Path
 
 _BPF = {"x86_64": 321, "aarch64": 280}.get(os.uname().machine, -1)
-_CREATE, _LOOK_UP, _UPDATE, _DELETE, _LOAD, _ATTACH = 0, 1, 2, 3, 5, 17
-_HASH, _TRACE_EVENT, _RAW_TRACEPOINT = 1, 5, 17
+_CREATE, _LOOK_UP, _UPDATE, _DELETE, _LOAD, _PIN, _ATTACH = 0, 1, 2, 3, 5, 6, 17
+_HASH, _TRACE_EVENT, _RAW_TRACEPOINT, _TRACING = 1, 5, 17, 26
+_AT_ENTRY, _MAY_REFUSE = 24, 26
 _SET_PROGRAM = 0x40042408
 _WRITE_ONLY = 16
 _LICENCE = b"Apache-2.0"  # so the helpers that read the kernel's memory are not for us
 FRAME = 10  # the register that points past the stack
 EQUAL, ABOVE, UNEQUAL, BELOW = 0x10, 0x20, 0x50, 0xA0
-FIND, PUT, REMOVE, CURRENT_IN_NAMESPACE = 1, 2, 3, 120  # helpers
+FIND, PUT, REMOVE, CURRENT_USER, CURRENT_IN_NAMESPACE = 1, 2, 3, 15, 120  # helpers
+_FUNCTION = 12  # a kind of type, as are the keys below
+_BYTES_AFTER, _BYTES_OF_A_MEMBER = {1: 4, 3: 12, 14: 4, 17: 4}, {4: 12, 5: 12, 6: 8, 13: 8, 15: 12, 19: 12}
 _libc = ctypes.CDLL(None, use_errno=True)
 
 
@@ -63,6 +69,13 @@ class Program:
 
     def add(self, register: int, value: int) -> None:
         self._steps.append((0x07, register, 0, 0, value))
+
+    def keep_low_half(self, register: int) -> None:
+        self._steps.append((0xBC, register, register, 0, 0))
+
+    def finish(self, result: int) -> None:
+        self.set(0, result)
+        self._steps.append((0x95, 0, 0, 0, 0))
 
     def shift_left(self, register: int, by_register: int) -> None:
         self._steps.append((0x6F, register, by_register, 0, 0))
@@ -118,17 +131,56 @@ class Program:
         finally:
             os.close(program)
 
-    def _load(self, kind: int) -> int:
+    def pin_to_function(self, name: str, pin: Path, *, may_refuse: bool = False) -> None:
+        """Until `pin` is deleted. If it `may_refuse`, a result other than 0 becomes the function's."""
+        when = _MAY_REFUSE if may_refuse else _AT_ENTRY
+        program = self._load(_TRACING, struct.pack("44xI36xI", when, _function_id(name)))
+        try:
+            link, path = (
+                _call(_ATTACH, struct.pack("QI", 0, program)),
+                ctypes.create_string_buffer(bytes(pin)),
+            )
+        finally:
+            os.close(program)
+        try:
+            _call(_PIN, struct.pack("QI", ctypes.addressof(path), link))
+        finally:
+            os.close(link)
+
+    def _load(self, kind: int, more: bytes = b"") -> int:
         """The label `end` is added."""
         self.label("end")
-        self.set(0, 0)
-        self._steps.append((0x95, 0, 0, 0, 0))
+        self.finish(0)
         code = b""
         for at, (operation, register, source, offset, value) in enumerate(self._steps):
             offset = self._labels[offset] - at - 1 if isinstance(offset, str) else offset
             code += struct.pack("BBhI", operation, register | source << 4, offset, value & 0xFFFFFFFF)
         buffers = [ctypes.create_string_buffer(each) for each in (code, _LICENCE)]
-        return _call(_LOAD, struct.pack("2I2Q", kind, len(self._steps), *map(ctypes.addressof, buffers)))
+        return _call(
+            _LOAD, struct.pack("2I2Q", kind, len(self._steps), *map(ctypes.addressof, buffers)) + more
+        )
+
+
+def _function_id(name: str) -> int:
+    if name.encode() not in _functions():
+        raise OSError(errno.ENOENT, f"The kernel does not describe {name}")
+    return _functions()[name.encode()]
+
+
+@cache
+def _functions() -> dict[bytes, int]:
+    """By the kernel's own description of its types, which is in its format BTF."""
+    described = Path("/sys/kernel/btf/vmlinux").read_bytes()
+    header, at, size, names = struct.unpack_from("4I", described, 4)
+    at, end, number, found = header + at, header + at + size, 0, {}
+    while at < end:
+        name, about = struct.unpack_from("2I", described, at)
+        kind, number = about >> 24 & 0x1F, number + 1
+        if kind == _FUNCTION:
+            start = header + names + name
+            found[described[start : described.index(0, start)]] = number
+        at += 12 + _BYTES_AFTER.get(kind, 0) + _BYTES_OF_A_MEMBER.get(kind, 0) * (about & 0xFFFF)
+    return found
 
 
 def _call(command: int, attributes: bytes) -> int:

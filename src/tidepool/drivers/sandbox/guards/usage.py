@@ -2,7 +2,6 @@
 
 import os
 import re
-import shutil
 import stat
 import subprocess
 from collections.abc import Iterable, Iterator
@@ -15,7 +14,7 @@ from pathlib import Path
 from tidepool import linux, process_tree
 from tidepool.checkpoint import file_systems
 from tidepool.drivers.interface import Gauge, Launch, Use
-from tidepool.drivers.sandbox import inside
+from tidepool.drivers.sandbox import bubblewrap, inside
 from tidepool.drivers.sandbox.folders import walk
 from tidepool.model.job import Cause, Outcome
 from tidepool.model.job_paths import SCRATCH_FOLDERS, SNAPSHOT_IMAGE, SOFTWARE
@@ -128,7 +127,7 @@ def check_disk(bwrap: str, launch: Launch, pids: list[int]) -> Outcome | None:
 
 def disk_used(launch: Launch) -> int:
     """As `check_disk` counts it, but for deleted files."""
-    return _bytes_of(launch, _list(shutil.which("bwrap") or "bwrap", _roots(launch))[0])
+    return _bytes_of(launch, _list(bubblewrap.program(), _roots(launch))[0])
 
 
 def over_disk_limit(used: int, limit: int) -> Outcome:
