@@ -1,4 +1,4 @@
-"""`python -m drills.package SUITE FOLDER`, as root: plays `life.py` on Debian's bookworm, trixie or forky.
+"""`python -m drills.package SUITE FOLDER`, as root: plays `life.py` on Debian's bookworm or trixie.
 
 The first run builds the system in FOLDER. The desktop can reach only the drill's own pool, and this
 machine's KVM is never used.
@@ -17,7 +17,7 @@ from drills.package.pool import Pool, enter_own_network
 
 
 @click.command()
-@click.argument("suite", type=click.Choice(["bookworm", "trixie", "forky"]))
+@click.argument("suite", type=click.Choice(["bookworm", "trixie"]))
 @click.argument("folder", type=click.Path(file_okay=False, resolve_path=True, path_type=Path))
 def main(suite: str, folder: Path) -> None:
     sys.stdout.reconfigure(line_buffering=True)  # type: ignore[union-attr]
