@@ -5,6 +5,7 @@ machine's KVM is never used.
 """
 
 import shutil
+import signal
 import sys
 from pathlib import Path
 
@@ -16,22 +17,28 @@ from drills.package import machine
 from drills.package.pool import Pool, enter_own_network
 
 
+def build(name: str, folder: Path, package: Path) -> None:
+    kind, _, suite = name.partition("-")
+    if name == "native":
+        machine.build("bookworm", folder, package)
+    elif name == "container" and not folder.exists():
+        run("mmdebstrap", "--variant=essential", "--include=python3", "bookworm", folder)
+    elif not folder.exists():
+        flags = ("--format", kind, "--suite", suite or "bookworm", "--package", package)
+        run(sys.executable, "-m", "tidepool", "image", "host", folder, *flags)
+
+
 @click.command()
 @click.argument("folder", type=click.Path(file_okay=False, resolve_path=True, path_type=Path))
 @click.argument("scenes", nargs=-1, type=click.Choice(SCENES))
-@click.option("--suite", default="bookworm")
-def main(folder: Path, scenes: tuple[str, ...], suite: str) -> None:
+def main(folder: Path, scenes: tuple[str, ...]) -> None:
     sys.stdout.reconfigure(line_buffering=True)  # type: ignore[union-attr]
+    signal.signal(signal.SIGTERM, signal.default_int_handler)  # so that its machines end with it
     if not (folder / "package").exists():
         run(CHECKOUT / "scripts/package", "1", folder / "package")
     [package] = (folder / "package").glob("*.deb")
-    for scene in scenes or SCENES:
-        for kind in SCENES[scene].formats:
-            if not (folder / kind).exists():
-                flags = ("--format", kind, "--suite", suite, "--package", package)
-                run(sys.executable, "-m", "tidepool", "image", "host", folder / kind, *flags)
-        if SCENES[scene].has_native:
-            machine.build(suite, folder / "native", package)
+    for name in {name for scene in scenes or SCENES for name in SCENES[scene].needs}:
+        build(name, folder / name, package)
     enter_own_network()
     for scene in scenes or SCENES:
         shutil.rmtree(work := folder / scene, ignore_errors=True)

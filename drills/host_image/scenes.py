@@ -32,7 +32,6 @@ for step in range(first, steps):
     print(step, digest.hex(), flush=True)
     time.sleep(pause)
 """
-STEPS = 150
 
 
 class Campus:
@@ -40,6 +39,7 @@ class Campus:
         self.images, self.work, self.pool = images, work, pool
         self.machines: list[Emulated | Machine] = []
         self._web: ThreadingHTTPServer | None = None
+        self._drained: set[str] = set()
         (work / "chain.py").write_text(CHAIN)
 
     def switch_off(self) -> None:
@@ -63,12 +63,15 @@ class Campus:
         )
         return desktop
 
-    def netboot(self, serial: int | None, *disk: str) -> Emulated:
+    def netboot(self, serial: int | None, *disk: str, image: str = "netboot") -> Emulated:
         if not self._web:
-            files = partial(SimpleHTTPRequestHandler, directory=str(self.images / "netboot"))
+            files = partial(SimpleHTTPRequestHandler, directory=str(self.images))
             self._web = ThreadingHTTPServer((ADDRESS, 8000), files)
             threading.Thread(target=self._web.serve_forever, daemon=True).start()
-        log, nic = self.work / f"{len(self.machines)}.log", f",bootfile=http://{ADDRESS}:8000/boot.ipxe"
+        log, nic = (
+            self.work / f"{len(self.machines)}.log",
+            f",bootfile=http://{ADDRESS}:8000/{image}/boot.ipxe",
+        )
         self.machines.append(machine := computer(log, serial, "-boot", "n", *disk, nic=nic))
         return machine
 
@@ -85,13 +88,24 @@ class Campus:
         [name] = names()
         return name
 
-    def submit(self, *flags: str, checkpoint: str = "snapshot", megabytes: int = 1) -> str:
+    def submit(self, *flags: str, checkpoint: str = "snapshot", megabytes: int = 1, steps: int = 200) -> str:
         needs = (f"--memory={megabytes + 200}MB", "--disk=200MB", "--checkpoint-every=20s", "-i", "chain.py")
-        command = ("python3", "chain.py", str(STEPS), "1", str(megabytes), checkpoint)
+        command = ("python3", "chain.py", str(steps), "1", str(megabytes), checkpoint)
         return self.pool.tidepool("submit", *needs, f"--checkpoint={checkpoint}", *flags, "--", *command)
 
     def status(self, job: str) -> Any:
         return self.pool.json("status", job)
+
+    def wait_until(self, job: str, field: str, value: str) -> None:
+        until(lambda: self.status(job)[field] == value)
+
+    def drain(self, *labs: str) -> None:
+        """And no others."""
+        for lab in sorted(self._drained - set(labs)):
+            self.pool.tidepool("undrain", lab)
+        for lab in labs:
+            self.pool.tidepool("drain", lab)
+        self._drained = set(labs)
 
     def saved_on(self, job: str, *hosts: str) -> None:
         """Waits until one of them has run it, and saved more of its output."""
@@ -102,7 +116,7 @@ class Campus:
 
     def ends_exactly(self, job: str, *hosts: str) -> None:
         self.pool.tidepool("wait", job, "--timeout=20m")
-        command = [sys.executable, "-c", CHAIN, str(STEPS), "0", "1", "snapshot"]
+        command = [sys.executable, "-c", CHAIN, self.status(job)["command"][2], "0", "1", "snapshot"]
         assert self.pool.tidepool("logs", job) == subprocess.check_output(command, text=True).strip()
         last = self.pool.json("history", job)["instances"][-1]
         assert self.status(job)["host"] in hosts and last["resumed_from"]
@@ -128,18 +142,15 @@ def power(campus: Campus) -> None:
     campus.ready("library")
     say(f"All have joined.\n{pool.tidepool('hosts')}")
 
-    for lab in machines:
-        pool.tidepool("drain", lab)
+    campus.drain(*machines)
     jobs = [campus.submit("--label=desk") for _ in machines]
     for job in jobs:
         campus.saved_on(job, HOSTNAME)
-    for lab in machines:
-        pool.tidepool("undrain", lab)
-    pool.tidepool("drain", "library")
+    campus.drain("library")
     for job in jobs:
         campus.saved_on(job, *names)
     assert {campus.status(job)["host"] for job in jobs} == set(names)
-    pool.tidepool("undrain", "library")
+    campus.drain()
     for machine in machines.values():
         machine.cut_power()
     say("Each went on from the native host's snapshot, and saved its own. Both have lost power.")
@@ -161,31 +172,29 @@ def erased(campus: Campus) -> None:
     name = campus.ready("pcs")
     for night in (1, 2):
         enrolment = campus.hosts("pcs")[name]["enrolment"]
-        pool.tidepool("drain", "lab1")
-        pool.tidepool("drain", "lab2")
-        job = campus.submit(checkpoint="exit")
-        until(lambda: campus.status(job)["host"] == name)  # noqa: B023
-        pool.tidepool("undrain", "lab1")
-        campus.saved_on(job, name)
+        campus.drain("pcs", "lab1")
+        job = campus.submit(checkpoint="exit", steps=60)
+        campus.wait_until(job, "host", "holder2")
+        campus.drain()
+        campus.saved_on(job, "holder2")
         pool.tidepool("hold", job)
-        until(lambda: campus.status(job)["state"] == "held")  # noqa: B023
-        until(lambda: _holders(campus, job) == {name, "holder1"})  # noqa: B023
-        pool.stop("holder1")
+        campus.wait_until(job, "state", "held")
+        pool.stop("holder2", "holder1")
+        assert {each["host"] for each in campus.status(job)["holders"]} == {name, "holder1"}
         pc.cut_power()
-        shutil.move(disk, campus.work / "old")
         pc = campus.netboot(1, *erase(disk))
         until(lambda: campus.hosts("pcs")[name]["enrolment"] > enrolment)  # noqa: B023
         assert campus.ready("pcs") == name and len(campus.hosts("pcs")) == 1
         pool.tidepool("release", job)
         time.sleep(20)
         status = campus.status(job)
-        assert status["state"] != "running" and not _holders(campus, job), status
+        assert status["state"] != "running" and name not in (each["host"] for each in status["holders"]), (
+            status
+        )
         say(f"Night {night}: it has its name again, and its old copy does not count: {status['reason']}")
-        pool.tidepool("drain", "pcs")
-        pool.tidepool("undrain", "lab2")
-        pool.start("holder1", "host")
-        campus.ends_exactly(job, "holder1", "holder2")
-        pool.tidepool("undrain", "pcs")
+        for holder in ("holder1", "holder2"):
+            pool.start(holder, "host")
+        campus.ends_exactly(job, name, "holder1", "holder2")
     pc.cut_power()
     enrolment = campus.hosts("pcs")[name]["enrolment"]
     campus.netboot(2, *erase(disk))
@@ -194,17 +203,13 @@ def erased(campus: Campus) -> None:
     say(f"While it was off, another machine joined as itself.\n{pool.tidepool('hosts')}")
 
 
-def _holders(campus: Campus, job: str) -> set[str]:
-    return {each["host"] for each in campus.status(job)["holders"] if each["in_touch"]}
-
-
 def owner(campus: Campus) -> None:
     """The owner of a guest's desktop comes back, and later needs all of its memory."""
     pool = campus.pool
     campus.give_lab("qcow2", "guests")
     desktop = campus.desktop(1)
     name = campus.ready("guests")
-    job = campus.submit("--label=desk", megabytes=800)
+    job = campus.submit("--label=desk", megabytes=500, steps=300)
     campus.saved_on(job, name)
     before, began = desktop.guest_mb(), time.monotonic()
     desktop.set(is_locked=False)
@@ -212,7 +217,7 @@ def owner(campus: Campus) -> None:
         assert time.monotonic() < began + 30
         time.sleep(0.1)
     say(f"The pool knew of the owner's return after {time.monotonic() - began:.1f} s.")
-    until(lambda: desktop.guest_mb() < before - 800)
+    until(lambda: desktop.guest_mb() < before - 500)
     say(f"After {time.monotonic() - began:.0f} s, the guest had {desktop.guest_mb()} of its {before} MB.")
     time.sleep(20)
     say(f"It keeps {desktop.guest_mb()} MB.")
@@ -252,15 +257,33 @@ def strangers(campus: Campus) -> None:
     say(f"Neither replaced the other.\n{pool.tidepool('hosts')}")
 
 
+def upgrade(campus: Campus) -> None:
+    """A lab goes from Debian 12 to 13 under a job that names no container, in a pool that has a default."""
+    pool, disk = campus.pool, campus.work / "disk"
+    pool.tidepool("container", "default", str(campus.images / "container"))
+    campus.give_lab("netboot", "pcs")
+    campus.give_lab("netboot-trixie", "pcs")
+    pc = campus.netboot(1, *erase(disk))
+    name = campus.ready("pcs")
+    job = campus.submit("--label=desk")
+    campus.saved_on(job, name)
+    say(pool.tidepool("hosts"))
+    pc.cut_power()
+    campus.netboot(1, *erase(disk), image="netboot-trixie")
+    campus.ends_exactly(job, name)
+    say(hosts := pool.tidepool("hosts", "--lab=pcs"))
+    assert "debian 13" in hosts.lower().replace("-", " ")
+
+
 class Scene(NamedTuple):
     play: Callable[[Campus], None]
-    formats: tuple[str, ...]
-    has_native: bool = False
+    needs: tuple[str, ...]  # to be built
 
 
 SCENES = {
-    "power": Scene(power, ("qcow2", "netboot"), has_native=True),
+    "power": Scene(power, ("qcow2", "netboot", "native")),
     "erased": Scene(erased, ("netboot",)),
     "owner": Scene(owner, ("qcow2",)),
+    "upgrade": Scene(upgrade, ("netboot", "netboot-trixie", "container")),
     "strangers": Scene(strangers, ("vhdx", "netboot")),
 }

@@ -87,7 +87,9 @@ def enrolment_routes(
                 core.members.learn_key(known, key)
             if asked.replace:
                 has_own_tag = asked.hardware and asked.name.endswith(f"-{tag_of(asked.hardware)}")
-                core.replacements.make_way(secret, asked.name, key, None if has_own_tag else asked.hardware)
+                # A tag is short, so two machines can have one. It decides only if nothing else does.
+                is_itself = has_own_tag and not (known and known.hardware)
+                core.replacements.make_way(secret, asked.name, key, None if is_itself else asked.hardware)
             member = core.members.enrol(
                 secret,
                 asked.name,

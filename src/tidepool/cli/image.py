@@ -2,7 +2,6 @@
 
 import re
 import shlex
-import tempfile
 import time
 from pathlib import Path
 from typing import Any, get_args
@@ -11,19 +10,19 @@ import click
 from msgspec.structs import replace
 
 from tidepool.cli.access import lifetime
+from tidepool.cli.default_image import make_default
 from tidepool.cli.options import SIZE, Parsed, connect
-from tidepool.cli.progress import progress_bar
 from tidepool.cli.text import note, utc
-from tidepool.client import Client
+from tidepool.config.node_file import HostSettings
+from tidepool.config.reader import BadValue
 from tidepool.image.build import DEFAULT_SUITE, build_image
 from tidepool.image.host import LEAST_DISK, Format, HostImage, build_host_image, describe, put_token
-from tidepool.image.layout import require_image
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.limits import check_name
-from tidepool.model.spec import VM, Bundle
 from tidepool.model.units import format_size
 from tidepool.model.views import JoinGrant, Role
 from tidepool.node.folder import writing_in
+from tidepool.node.machine import host_settings
 
 _directory = click.argument("directory", metavar="DIR", type=click.Path(path_type=Path))
 _packages = click.argument("packages", metavar="[PACKAGE]...", nargs=-1)
@@ -136,8 +135,11 @@ def _checked(wanted: HostImage) -> HostImage:
     for name in (name for name in _NOT_IN_AN_IMAGE if given[name]):
         flag = f"--{name.replace('_', '-')}"
         raise click.BadParameter(f"{flag} is not for an image.", param_hint="--flags")
-    for label in given["labels"]:
-        check_name("label", label)
+    lent = {key: value for key, value in given.items() if key in HostSettings.__struct_fields__}
+    try:
+        host_settings(Path(), **lent)
+    except BadValue as error:
+        raise click.BadParameter(str(error), param_hint="--flags") from None
     return wanted
 
 
@@ -154,26 +156,7 @@ def _give_token(directory: Path, wanted: HostImage, expires: float) -> None:
 def default(directory: Path | None) -> None:
     """Print the hash of the pool's default image, or make DIR the default (administrators only)."""
     client = connect()
-    current = _make_default(client, directory) if directory else client.default_image()
+    current = make_default(client, directory) if directory else client.default_image()
     if current is None:
         raise TidepoolError(Code.NOT_FOUND, "This pool has no default image.")
     click.echo(current.digest)
-
-
-def provide_default_image(client: Client) -> None:
-    """Builds it on an administrator's first use, as in a local pool. Anyone else hears from the broker."""
-    if client.default_image() or not client.me().admin:
-        return
-    if any(host.offer and VM in host.offer.runtimes for host in client.hosts()):
-        note("This pool has no default image yet. Building one, which takes a minute or more.")
-        with tempfile.TemporaryDirectory(prefix="tidepool-") as folder:
-            build_image(Path(folder, "image"))
-            _make_default(client, Path(folder, "image"))
-
-
-def _make_default(client: Client, directory: Path) -> Bundle:
-    require_image(directory)
-    with progress_bar("Uploading") as progress:
-        bundle = client.upload_folder(directory, progress=progress)
-    client.admin.set_default_image(bundle)
-    return bundle

@@ -130,7 +130,7 @@ def submit(
     if spec.notify and spec.notify_optional and not client.me().gets_messages:
         note("Warning: This pool has no way to send you messages, so `notify` will send none.")
     if spec.runtime == VM and software is None:
-        from tidepool.cli.image import provide_default_image
+        from tidepool.cli.default_image import provide_default_image
 
         provide_default_image(client)
     with progress_bar(

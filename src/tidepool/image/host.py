@@ -22,7 +22,7 @@ Format = Literal["qcow2", "vhdx", "netboot"]
 PACKAGES = (
     *("linux-image-amd64", "tiny-initramfs", "busybox-static", "systemd-sysv", "udev", "dbus", "procps"),
     *("systemd-resolved", "systemd-timesyncd", "e2fsprogs", "util-linux", "mount", "passwd", "mawk"),
-    *("python3", "bubblewrap", "libstdc++6", "xz-utils", "tzdata"),
+    *("python3", "bubblewrap", "libstdc++6", "libidn2-0", "xz-utils", "tzdata"),
     *("mtools", "grub-pc-bin", "grub-efi-amd64-signed", "shim-signed"),
 )
 DATA_PARTITION = "7469d3e0-6f6f-4c6c-a464-617461706f6c"

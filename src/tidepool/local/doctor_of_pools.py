@@ -10,6 +10,10 @@ from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.upkeep import PlatformView
 
 NAMED_LABS = 10
+NO_DEFAULT = (
+    "The pool has no default, so an upgrade of the hosts' OS strands saved jobs.\n"
+    "Set one, as with: tidepool container default docker://python:3.13"
+)
 
 
 async def examine_pool() -> AsyncIterator[Finding]:
@@ -19,6 +23,8 @@ async def examine_pool() -> AsyncIterator[Finding]:
         with Client(patience=ANSWER_SECONDS) as client:
             for platform in await asyncio.to_thread(client.admin.platforms):
                 yield _finding(platform)
+            if not await asyncio.to_thread(client.default_container):
+                yield Finding("Container", True, NO_DEFAULT, is_warning=True)
             brokers = filter(None, (await asyncio.to_thread(client.admin.broker_health)).values())
             for risk in dict.fromkeys(risk for each in brokers for risk in each.risks):
                 yield risk_finding(risk)
