@@ -94,7 +94,7 @@ class Desktop(Emulated):
         }
         super().__init__(["bash", str(image / "lend"), str(disk)], folder / "log", environment)
 
-    def set(self, *, is_locked: bool, free_mb: int = 4000) -> None:
+    def set(self, *, is_locked: bool, free_mb: int = 5000) -> None:
         session = f"Class=user\nState=active\nIdleHint=no\nLockedHint={'yes' if is_locked else 'no'}\n"
         memory = f"MemTotal: {8000 << 10} kB\nMemAvailable: {free_mb << 10} kB\n"
         for name, text in (("session", session), ("meminfo", memory)):

@@ -16,6 +16,7 @@ function Get-VM { $world }
 function Start-VM { $world.State = 'Running' }
 function Stop-VM { $world.State = 'Off' }
 function Set-VMNetworkAdapter($VMName, $StaticMacAddress) { $world.Address = $StaticMacAddress }
+function Set-VMMemory($Name, $Buffer, $MaximumBytes) { if ($Buffer) { $world.Buffer = $Buffer } else { $world.Size = $MaximumBytes } }
 function Set-Awake($Awake) { $world.Awake = $Awake }
 function Assert($Holds, $What) { if (-not $Holds) { throw $What } }
 
@@ -28,6 +29,7 @@ Step-Lending $state 59
 Assert ($world.State -eq 'Off') 'It did not wait for a minute.'
 Step-Lending $state 60
 Assert ($world.State -eq 'Running' -and $world.Address -cmatch '^02[0-9A-F]{10}$') 'It did not start.'
+Assert ($world.Size -eq 6GB) 'It would be ended for memory that it was given.'
 $world.Uuid = 'two'
 Assert ((Get-GuestAddress) -ne $world.Address) 'Two desktops have one address.'
 
@@ -49,6 +51,11 @@ Assert $world.Awake 'It may sleep under a job.'
 $world.Processes += , ('explorer', 2)
 Test-Says busy 63
 Assert (-not $world.Awake) 'It keeps its owner awake.'
+Assert ($world.Buffer -eq 2000) 'Its jobs have no room to be saved.'
+$port.Write([Text.Encoding]::ASCII.GetBytes("jobs 0`n"))
+$null = $state.Answer.Wait(10000)
+Test-Says busy 63
+Assert ($world.Buffer -eq 20) 'It keeps memory that it does not use.'
 $world.Processes = @()
 Test-Says idle 123
 $world.Battery = 1

@@ -15,9 +15,8 @@ function Get-Memory {
 }
 
 # As on a native host: an eighth, but on a small machine 1 GB or a third.
-function Test-ShortOfMemory {
-    $memory = Get-Memory
-    $memory.Free -lt [Math]::Max([Math]::Min([double]1GB, $memory.Total / 3), $memory.Total / 8)
+function Get-Reserve($Memory) {
+    [Math]::Max([Math]::Min([double]1GB, $Memory.Total / 3), $Memory.Total / 8)
 }
 
 # A session is locked while LogonUI runs in it.
@@ -36,7 +35,12 @@ function Get-GuestAddress {
     '02' + -join ([Security.Cryptography.SHA256]::Create().ComputeHash($numbers)[0..4] | ForEach-Object { $_.ToString('X2') })
 }
 
-function Start-Guest {
+# No larger than it can fill without being ended.
+function Start-Guest($Memory) {
+    $room = [Math]::Min([double]$Memory.Total * 3 / 4, $Memory.Free - (Get-Reserve $Memory) * 3 / 2)
+    $size = [long][Math]::Floor($room / 2MB) * 2MB
+    if ($size -lt 1GB) { return }
+    Set-VMMemory $Name -DynamicMemoryEnabled $true -MinimumBytes 512MB -StartupBytes $size -MaximumBytes $size -Priority 0
     Set-VMNetworkAdapter -VMName $Name -StaticMacAddress (Get-GuestAddress)
     Start-VM $Name
 }
@@ -77,16 +81,21 @@ function Send-Word($State, [string]$Word) {
 
 function Step-Lending($State, [double]$Now) {
     $isOff = (Get-VM $Name).State -eq 'Off'
-    $isShort = Test-ShortOfMemory
+    $memory = Get-Memory
+    $isShort = $memory.Free -lt (Get-Reserve $memory)
     if ($isShort -or (Test-InUse)) { $State.IdleAt = $Now + $SettleSeconds }
     $isIdle = $Now -ge $State.IdleAt
     if ($isOff -or $isShort) {
         Close-Line $State
         if (-not $isOff) { Stop-VM $Name -TurnOff -Force }
-        if ($isIdle) { Start-Guest }
+        if ($isIdle) { Start-Guest $memory }
     } else {
         Send-Word $State $(if ($isIdle) { 'idle' } else { 'busy' })
     }
+    # Hyper-V leaves a guest only this much more than it uses, in percent. Jobs need room to grow and to be saved.
+    $buffer = if ($isIdle -or $State.Jobs) { 2000 } else { 20 }
+    if ($buffer -ne $State.Buffer) { Set-VMMemory $Name -Buffer $buffer }
+    $State.Buffer = $buffer
     Set-Awake ($isIdle -and $State.Jobs -gt 0)
 }
 
@@ -109,10 +118,8 @@ function Install-Guest([string]$Folder) {
     $null = New-Item -ItemType Directory $Folder
     icacls $Folder /inheritance:r /grant:r '*S-1-5-18:(OI)(CI)F' '*S-1-5-32-544:(OI)(CI)F' | Out-Null
     Copy-Item -LiteralPath $PSCommandPath, (Join-Path $PSScriptRoot host.vhdx) -Destination $Folder
-    $memory = [long][Math]::Floor((Get-Memory).Total * 5 / 8 / 2MB) * 2MB
-    $null = New-VM $Name -Generation 2 -MemoryStartupBytes $memory -VHDPath (Join-Path $Folder host.vhdx) -SwitchName $SwitchName
+    $null = New-VM $Name -Generation 2 -VHDPath (Join-Path $Folder host.vhdx) -SwitchName $SwitchName
     Set-VM $Name -AutomaticStartAction Nothing -AutomaticStopAction ShutDown -CheckpointType Disabled
-    Set-VMMemory $Name -DynamicMemoryEnabled $true -MinimumBytes 512MB -MaximumBytes $memory -Priority 0
     Set-VMProcessor $Name -Count ([Environment]::ProcessorCount) -RelativeWeight 1
     Set-VMFirmware $Name -SecureBootTemplate MicrosoftUEFICertificateAuthority -FirstBootDevice (Get-VMHardDiskDrive $Name)
     Set-VMComPort $Name -Number 1 -Path "\\.\pipe\$Name-log"
