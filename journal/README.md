@@ -49,6 +49,7 @@ These are records of their time. [The manual](../README.md#the-manual) describes
 | | [common-cpu-class](common-cpu-class.md) | Why jobs are not shown one CPU class, and why vendors are kept apart |
 | | [unchanged-programs](unchanged-programs.md) | What real programs and test suites found in snapshots |
 | Host | [host-agent](host-agent.md), [sandbox](sandbox.md), [outside-signals](outside-signals.md), [safe-hosts](safe-hosts.md), [unseen-checkpoints](unseen-checkpoints.md), [checkpoint-signal](checkpoint-signal.md), [seen-machine](seen-machine.md), [watching](watching.md), [idle-priority](idle-priority.md), [sandbox-start](sandbox-start.md), [passing-offers](passing-offers.md), [hidden-exits](hidden-exits.md), [all-processes-end](all-processes-end.md), [virtual-machines](virtual-machines.md) | Running a job |
+| | [host-image](host-image.md), [hiding-jobs](hiding-jobs.md) | A ready-made host, as a guest or from the network; hiding jobs without `hidepid` |
 | | [owners](owners.md) | Lending only while idle, and owners' limits |
 | | [saving-at-a-reclaim](saving-at-a-reclaim.md) | Stopping a job for its owner, and saving it with what she leaves idle |
 | | [host-disk](host-disk.md), [staying-awake](staying-awake.md), [waking](waking.md) | Disks that are full, XFS and btrfs; desktops that suspend |

@@ -4,7 +4,7 @@ State: open outside the service.
 
 **Found by.** [The journal](../sandbox.md).
 
-**Cause.** Every user may read any command line, unless `/proc` is mounted with `hidepid`, which only root can do and the service does.
+**Cause.** Every user may read any command line, unless `/proc` is mounted with `hidepid`, which only root can do. The service [closes only jobs' folders](../hiding-jobs.md), which takes root too.
 
 **No fix without root.** The kernel serves `cmdline` from the memory in which `execve` puts the arguments, to anyone who can see the process,
 with no check of its user, namespace or dumpable flag. So they show from the `execve` on, and the program must find them there. Moving that

@@ -20,7 +20,7 @@ sed -i 's/^ExecStart=.*/& --any/' /lib/systemd/system/systemd-networkd-wait-onli
 printf '[Journal]\nForwardToConsole=yes\nTTYPath=/dev/ttyS0\nRuntimeMaxUse=8M\n' >>/etc/systemd/journald.conf
 systemctl enable systemd-networkd systemd-resolved tidepool-listen tidepool-host
 systemctl mask getty@ serial-getty@  # nobody can log in
-systemctl mask systemd-firstboot systemd-binfmt e2scrub_reap e2scrub_all.timer tidepool-reserve
+systemctl mask systemd-firstboot systemd-binfmt e2scrub_reap e2scrub_all.timer tidepool-reserve tidepool-privacy
 rm /lib/systemd/system-generators/systemd-gpt-auto-generator  # it would mount what it finds
 ln -sf ../run/systemd/resolve/stub-resolv.conf /etc/resolv.conf
 printf '127.0.0.1 localhost\n::1 localhost\n' >/etc/hosts

@@ -98,7 +98,7 @@ def _check_machine(folder: Path) -> None:
         )
     if tuple(map(int, re.findall(r"\d+", platform.release())[:2])) < OLDEST_LINUX:
         raise _unfit(f"its kernel is Linux {platform.release()}. Upgrade it to 5.5 or newer.")
-    if not shutil.which(bubblewrap.program()):
+    if not any(map(shutil.which, (bubblewrap.OWN_COPY, "bwrap"))):
         raise _unfit("bubblewrap is not installed. Install it with `sudo apt install bubblewrap`.")
     if not os.path.exists(bubblewrap.PYTHON):
         raise _unfit(f"{bubblewrap.PYTHON} is missing. Install it with `sudo apt install python3`.")
