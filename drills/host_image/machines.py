@@ -1,11 +1,11 @@
 """Emulated machines that start from the host's image. Nobody can log in to them."""
 
 import os
+import re
 import shutil
 import signal
 import subprocess
 import uuid
-from contextlib import suppress
 from pathlib import Path
 
 from drills.desktop.__main__ import TCG, run
@@ -102,9 +102,12 @@ class Desktop(Emulated):
             (self._folder / "new").rename(self._folder / name)
 
     def guest_mb(self) -> int:
-        """What QEMU has of this machine's memory."""
+        """What the guest's memory takes of this machine's. The emulator's own translations are left out."""
         for pid in process_tree.tree(self.process.pid):
-            with suppress(OSError):
-                if Path(f"/proc/{pid}/comm").read_text().startswith("qemu"):
-                    return int(Path(f"/proc/{pid}/statm").read_text().split()[1]) >> 8
+            mappings = re.findall(
+                r"\nSize: +(\d+).*?\nRss: +(\d+)", process_tree.read(f"/proc/{pid}/smaps"), re.S
+            )
+            for size, resident in mappings:
+                if int(size) > (MEMORY_MB - 100) << 10:
+                    return int(resident) >> 10
         return 0

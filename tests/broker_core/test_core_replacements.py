@@ -92,3 +92,17 @@ def test_a_ledger_that_lost_a_replacement_learns_it_from_the_certificate(pool):
 def test_an_unattended_join_takes_no_name_whose_machine_is_unknown(pool):
     report(pool, HostState.AWAY)
     assert "may be another machine" in refused(Code.CONFLICT, join, pool, "clone", OWN)
+
+
+def test_status_lists_no_copy_on_a_host_that_was_erased_and_could_not_get_another(pool):
+    def holders():
+        return [each.host for each in pool.status(job).holders]
+
+    job = pool.running()
+    assert not pool.save(job)
+    pool.wait(ARRIVAL_SECONDS)
+    pool.report("north", "north-b1", "north-c1", state=HostState.AWAY)
+    assert holders() == ["north-b1", "north-c1"]
+    join(pool, "new", token="north-b", name="north-b1")
+    pool.report("north", "north-b1")
+    assert holders() == ["north-c1"]

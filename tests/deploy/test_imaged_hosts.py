@@ -16,6 +16,7 @@ from tidepool.node import hardware
 from tidepool.node.folder import Folder
 from tidepool.node.version import VERSION
 
+TWINS = ("1175", "7867")  # serial numbers that have the same tag
 LENT = ("--memory=2G", "--disk=8G", "--always", "--vms=off")
 
 
@@ -134,3 +135,14 @@ def test_a_new_system_gets_the_service_of_a_folder_that_outlived_the_old(lab, tm
         monkeypatch.setattr("tidepool.node.service.USER", user)
         assert join_unattended(lab, folder, "--service") == joined
         assert started == expected
+
+
+def test_two_machines_with_one_tag_do_not_replace_each_other(lab, tmp_path, monkeypatch):
+    (numbers := tmp_path / "class/dmi/id").mkdir(parents=True)
+    monkeypatch.setattr(hardware, "SYS", tmp_path)
+    tags, joined = set(), []
+    for serial in ("master", *TWINS, *TWINS):
+        (numbers / "product_uuid").write_text(serial)
+        tags.add(hardware.tag_of(hardware.this_machine()))
+        joined.append(join_unattended(lab, tmp_path / str(len(joined))).name)
+    assert len(tags) == 2 and len(set(joined)) == 3 and joined[1:3] == joined[3:]

@@ -18,7 +18,7 @@ from tidepool.node.folder import Folder, Layout, writing_in
 from tidepool.node.hardware import tag_of, this_machine
 from tidepool.node.tokens import JoinToken
 
-_STEM_CHARACTERS = 56  # of a name, which leaves room for the tag
+_NAME_CHARACTERS = 63
 
 
 def has_joined_here(directory: Path) -> bool:
@@ -56,10 +56,12 @@ def join(directory: Path, token: JoinToken, name: str, settings: NodeFile) -> Fo
     make_keys_folder(directory)
     write_checked(Layout(directory).hardware, hardware, 0o644)
     begin(directory)
-    try:
-        return join_pool(directory, token, name, settings, replace=True, hardware=hardware)
-    except TidepoolError as error:
-        if error.subcode != Subcode.NAME_TAKEN:
-            raise
-    tagged = f"{name[:_STEM_CHARACTERS]}-{tag_of(hardware)}"
-    return join_pool(directory, token, tagged, settings, replace=True, hardware=hardware)
+    tags = (tag_of(hardware), tag_of(hardware, 16))  # two machines can have the same short one
+    *names, last = name, *(f"{name[: _NAME_CHARACTERS - len(tag) - 1]}-{tag}" for tag in tags)
+    for each in names:
+        try:
+            return join_pool(directory, token, each, settings, replace=True, hardware=hardware)
+        except TidepoolError as error:
+            if error.subcode != Subcode.NAME_TAKEN:
+                raise
+    return join_pool(directory, token, last, settings, replace=True, hardware=hardware)

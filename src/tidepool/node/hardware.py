@@ -23,9 +23,9 @@ def this_machine() -> Hardware:
     return Hardware(_digest("\n".join(numbers)), tuple(sorted(cards))[:MAX_CARDS])
 
 
-def tag_of(hardware: Hardware) -> str:
+def tag_of(hardware: Hardware, digits: int = 6) -> str:
     """Tells machines that have one name apart."""
-    return _digest(repr((hardware.board, hardware.cards)))[:6]
+    return _digest(repr((hardware.board, hardware.cards)))[:digits]
 
 
 def _read(path: Path) -> str:

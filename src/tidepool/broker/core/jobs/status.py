@@ -153,7 +153,7 @@ class Viewer:
             campus=record.campus,
             saved_checkpoint=saved.checkpoint.number if saved else 0,
             saved_at=saved.at if saved else None,
-            holders=() if record.state in FINAL_STATES else tuple(map(self._holder, record.holders)),
+            holders=() if record.state in FINAL_STATES else self._holders(record),
             output_bytes=record.output.stdout.length + record.output.stderr.length,
             output=record.output,
             results=record.results,
@@ -220,6 +220,14 @@ class Viewer:
         if not view.reason:
             view = replace(view, reason=warning, reason_code=Reason.NOTHING_SAVED)
         return replace(view, at_risk_seconds=at_risk, warning=warning)
+
+    def _holders(self, record: JobRecord) -> tuple[HolderView, ...]:
+        """One that was erased since the save stays in the record, and has a copy only if it got a new one."""
+        holders, lines = tuple(map(self._holder, record.holders)), self._directory.lines
+        saved_at = record.saved.at if record.saved else 0.0
+        # The number of an enrolment is its time.
+        kept = tuple(h for h in holders if h.host not in lines or lines[h.host].enrolment <= saved_at)
+        return holders if any(holder.in_touch for holder in kept) else kept
 
     def _holder(self, name: HostName) -> HolderView:
         if (line := self._directory.lines.get(name)) is None:  # it joined in writes that the ledger lacks
