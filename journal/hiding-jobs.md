@@ -23,7 +23,7 @@ Our programs are under Apache 2.0, so they may not read the kernel's structures.
 
 System accounts are no strangers, since polkit and earlyoom must see jobs. A unit pins the programs, so they outlast a crash of the agent.
 
-`drills.package` tries six ways to read a job's arguments, and the same six on a colleague's process, which must all work.
+`drills.host_image FOLDER hidden` tries six ways to read a job's arguments, and the same six on a colleague's process, which must all work.
 
 RUNS
 

@@ -19,8 +19,8 @@ from drills.package.pool import Pool, enter_own_network
 
 def build(name: str, folder: Path, package: Path) -> None:
     kind, _, suite = name.partition("-")
-    if name == "native":
-        machine.build("bookworm", folder, package)
+    if kind == "native":
+        machine.build(suite or "bookworm", folder, package)
     elif name == "container" and not folder.exists():
         run("mmdebstrap", "--variant=essential", "--include=python3", "bookworm", folder)
     elif not folder.exists():

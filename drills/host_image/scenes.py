@@ -12,6 +12,7 @@ from pathlib import Path
 from typing import Any, NamedTuple
 
 from drills.desktop.system import say
+from drills.host_image import privacy
 from drills.host_image.machines import Desktop, Emulated, computer, erase, secure_boot
 from drills.package.life import until
 from drills.package.machine import HOSTNAME, Machine
@@ -75,6 +76,16 @@ class Campus:
         self.machines.append(machine := computer(log, serial, "-boot", "n", *disk, nic=nic))
         return machine
 
+    def native(self, name: str) -> Machine:
+        """A stock Debian with the package, which has begun to join."""
+        subprocess.run(["mke2fs", "-q", "-t", "ext4", media := self.work / "media", "8M"], check=True)
+        machine = Machine(self.images / name, self.images / name / "disk", media, 3, keep=False)
+        self.machines.append(machine)
+        machine.sh(f"echo {self.pool.token('library')} >/etc/tidepool/token")
+        machine.sh("""echo 'FLAGS="--always --label desk --cores 2 --slots 2"' >>/etc/tidepool/join.conf""")
+        machine.sh("systemctl start tidepool-join")
+        return machine
+
     def hosts(self, lab: str) -> dict[str, Any]:
         return {each["name"]: each for each in self.pool.json("hosts") if each["lab"] == lab}
 
@@ -132,12 +143,7 @@ def power(campus: Campus) -> None:
     campus.give_lab("qcow2", "guests")
     campus.give_lab("netboot", "pcs")
     machines = {"guests": campus.desktop(1), "pcs": campus.netboot(2, *erase(work / "disk"))}
-    subprocess.run(["mke2fs", "-q", "-t", "ext4", work / "media", "8M"], check=True)
-    native = Machine(campus.images / "native", campus.images / "native/disk", work / "media", 3, keep=False)
-    campus.machines.append(native)
-    native.sh(f"echo {pool.token('library')} >/etc/tidepool/token")
-    native.sh("""echo 'FLAGS="--always --label desk --cores 2 --slots 2"' >>/etc/tidepool/join.conf""")
-    native.sh("systemctl start tidepool-join")
+    campus.native("native")
     names = [campus.ready(lab) for lab in machines]
     campus.ready("library")
     say(f"All have joined.\n{pool.tidepool('hosts')}")
@@ -275,6 +281,21 @@ def upgrade(campus: Campus) -> None:
     assert "debian 13" in hosts.lower().replace("-", " ")
 
 
+def hidden(campus: Campus) -> None:
+    """Another user of a native host sees every process but a job's, until the package is purged."""
+    native = campus.native("native-trixie")
+    campus.ready("library")
+    job = campus.submit("--label=desk")
+    campus.saved_on(job, HOSTNAME)
+    looks = f"python3 - $(pgrep -of '^python3 chain.py') chain.py <<'END'\n{Path(privacy.__file__).read_text()}END"
+    say(native.sh(looks))
+    native.sh("! grep hidepid /proc/mounts && systemd-inhibit --list | grep Tidepool")
+    native.sh("runuser -u tidepool -- tidepool doctor /var/lib/tidepool/host | grep '^ok *Privacy'")
+    native.sh("apt-get purge -y tidepool")
+    assert not (left := native.sh("find / /sys/fs/bpf -xdev -name '*tidepool*'")), left
+    say("Purged, it left nothing on the disk or in the kernel.")
+
+
 class Scene(NamedTuple):
     play: Callable[[Campus], None]
     needs: tuple[str, ...]  # to be built
@@ -284,6 +305,7 @@ SCENES = {
     "power": Scene(power, ("qcow2", "netboot", "native")),
     "erased": Scene(erased, ("netboot",)),
     "owner": Scene(owner, ("qcow2",)),
+    "hidden": Scene(hidden, ("native-trixie",)),
     "upgrade": Scene(upgrade, ("netboot", "netboot-trixie", "container")),
     "strangers": Scene(strangers, ("vhdx", "netboot")),
 }

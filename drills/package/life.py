@@ -9,7 +9,6 @@ from typing import Any
 
 from drills.desktop.__main__ import run
 from drills.desktop.system import CHAIN, HOST, say
-from drills.package import privacy
 from drills.package.machine import HOSTNAME, MOST_SECONDS, Machine
 from drills.package.pool import Pool
 
@@ -110,10 +109,6 @@ class Life:
         say(f"{pool.tidepool('history', job)}\nThe upgrade lost {first['unsaved_seconds']:.1f} s of work.")
         assert second["resumed_from"] > saved and first["unsaved_seconds"] < MOST_LOST_SECONDS
         assert list(self._hosts("--outdated")) == [HOSTNAME]
-        until(lambda: self.sh("pgrep -fx 'python3 chain.py'", check=False))
-        looks = Path(privacy.__file__).read_text()
-        say(self.sh(f"python3 - $(pgrep -ofx 'python3 chain.py') chain.py <<'END'\n{looks}END"))
-        self.sh("! grep hidepid /proc/mounts")
         return job
 
     def _image_again(self, job: str) -> None:

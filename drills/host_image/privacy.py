@@ -2,6 +2,7 @@
 
 import subprocess
 import sys
+from pathlib import Path
 
 STRANGER, COLLEAGUE, DAEMON = 4243, 4244, 999
 LOOKS = {
@@ -13,6 +14,29 @@ LOOKS = {
     "by a path's descriptor": 'python3 -c "import os; '
     "print(open('/proc/self/fd/%d' % os.open('/proc/$0/cmdline', os.O_PATH)).read())\"",
 }
+
+# Sleepers keep preempting a poller, in the hope of stopping it inside the check.
+RACER = """
+import os, sys, time
+def look():
+    try:
+        os.close(os.open(f"/proc/{sys.argv[1]}/cmdline", os.O_RDONLY))
+        return os.write(1, b"!")
+    except PermissionError:
+        return 0
+end, sleeps = time.time() + 15, os.fork() and os.fork()
+while time.time() < end and not look():
+    sleeps and time.sleep(0.0005)
+"""
+PREEMPTION = Path("/sys/kernel/debug/sched/preempt")
+
+
+def wins_a_race(pid: str, preemption: str) -> bool:
+    before = PREEMPTION.read_text().split("(")[1].split(")")[0]
+    PREEMPTION.write_text(preemption)
+    won = subprocess.check_output(["python3", "-c", RACER, pid], user=STRANGER, cwd="/")
+    PREEMPTION.write_text(before)
+    return bool(won)
 
 
 def ways_to_see(user: int, pid: str, word: str) -> set[str]:
@@ -31,6 +55,10 @@ def main(pid: str, word: str) -> None:
     assert ways_to_see(STRANGER, pid, word) == set()
     assert ways_to_see(DAEMON, pid, word) == set(LOOKS)
     print(f"Another user sees a colleague's arguments in {len(LOOKS)} ways, and the job's in none.")
+    assert not wins_a_race(pid, "voluntary")
+    print(
+        f"A race is lost under preempt=voluntary, and {'won' if wins_a_race(pid, 'full') else 'lost'} under full."
+    )
 
 
 if __name__ == "__main__":
