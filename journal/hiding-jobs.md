@@ -25,8 +25,6 @@ System accounts are no strangers, since polkit and earlyoom must see jobs. A uni
 
 `drills.host_image FOLDER hidden` tries six ways to read a job's arguments, and the same six on a colleague's process, which must all work.
 
-RUNS
-
 ## Where it is weaker than `hidepid`
 
 The kernel skips a tracing program that is already running on that core. If the kernel preempts itself, a thread can be stopped inside ours, and the next one on that core goes unchecked. Only the module's kind of program is spared this, so the cure is a choice of licence.

@@ -55,8 +55,6 @@ On Hyper-V, dynamic memory leaves a guest 20% more than it uses, which our agent
 
 ## Runs of `drills.host_image`
 
-RUNS
-
 **The native host is emulated too.** The real CPU has AVX-512, which QEMU does not emulate, and [no snapshot moves between the two](snapshot-platforms.md#cpus). It is a stock Debian 12 with the package. Jobs that save by exit 85 do run on the real machine.
 
 **Not tried:** KVM, real firmware or network cards, iPXE under UEFI, Windows, and a real logind or systemd around `lend`. The image has no non-free firmware.

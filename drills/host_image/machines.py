@@ -18,6 +18,7 @@ FIRMWARE = Path("/usr/share/OVMF")
 _LOGINCTL = """#!/bin/sh
 [ "$1" = list-sessions ] && echo '2 1000 ada seat0' || cat "$(dirname "$0")/session"
 """
+_CHRT = '#!/bin/sh\nshift 2\nexec "$@"\n'  # at idle priority, the other machines would starve it
 
 
 class Emulated:
@@ -80,8 +81,9 @@ class Desktop(Emulated):
         folder.mkdir(exist_ok=True)
         if not (disk := folder / "host.qcow2").exists():
             shutil.copy(image / disk.name, disk)
-        (folder / "loginctl").write_text(_LOGINCTL)
-        (folder / "loginctl").chmod(0o755)
+        for name, script in (("loginctl", _LOGINCTL), ("chrt", _CHRT)):
+            (folder / name).write_text(script)
+            (folder / name).chmod(0o755)
         self.set(is_locked=True)
         environment = {
             "PATH": f"{folder}:{os.environ['PATH']}",

@@ -56,9 +56,8 @@ def main(pid: str, word: str) -> None:
     assert ways_to_see(DAEMON, pid, word) == set(LOOKS)
     print(f"Another user sees a colleague's arguments in {len(LOOKS)} ways, and the job's in none.")
     assert not wins_a_race(pid, "voluntary")
-    print(
-        f"A race is lost under preempt=voluntary, and {'won' if wins_a_race(pid, 'full') else 'lost'} under full."
-    )
+    end = "won" if wins_a_race(pid, "full") else "lost"
+    print(f"A race is lost under preempt=voluntary, and {end} under full.")
 
 
 if __name__ == "__main__":

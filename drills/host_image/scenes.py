@@ -287,8 +287,8 @@ def hidden(campus: Campus) -> None:
     campus.ready("library")
     job = campus.submit("--label=desk")
     campus.saved_on(job, HOSTNAME)
-    looks = f"python3 - $(pgrep -of '^python3 chain.py') chain.py <<'END'\n{Path(privacy.__file__).read_text()}END"
-    say(native.sh(looks))
+    looks = Path(privacy.__file__).read_text()
+    say(native.sh(f"python3 - $(pgrep -of '^python3 chain.py') chain.py <<'END'\n{looks}END"))
     native.sh("! grep hidepid /proc/mounts && systemd-inhibit --list | grep Tidepool")
     native.sh("runuser -u tidepool -- tidepool doctor /var/lib/tidepool/host | grep '^ok *Privacy'")
     native.sh("apt-get purge -y tidepool")
