@@ -9,7 +9,7 @@
 /* To list a process's mappings, the kernel visits each of its pages. Threads have it do that for the later ones. */
 static struct listing {
 	pthread_mutex_t turn;
-	bool is_taken;
+	bool is_read;
 	int pid;
 	char *text; /* only if it is whole */
 	size_t size;
@@ -19,11 +19,12 @@ static long bytes_ahead;
 
 static void read_listing(struct listing *it)
 {
-	char path[32], piece[4096];
+	char path[32], piece[2048]; /* with more, the kernel would overrun its page, and do that mapping again */
 	FILE *text = open_memstream(&it->text, &it->size);
 	ssize_t got = -1;
 	int file;
 
+	it->is_read = true;
 	if (!text)
 		return;
 	sprintf(path, "/proc/%d/smaps", it->pid);
@@ -46,7 +47,7 @@ static void *read_listings(void *unused)
 	for (int at; __sync_add_and_fetch(&bytes_ahead, 0) < MOST_BYTES_AHEAD &&
 		     (at = __sync_fetch_and_add(&next_listing, 1)) < listing_count;) {
 		pthread_mutex_lock(&listings[at].turn);
-		if (!listings[at].is_taken)
+		if (!listings[at].is_read)
 			read_listing(listings + at);
 		pthread_mutex_unlock(&listings[at].turn);
 	}
@@ -60,7 +61,8 @@ int open_listing(int pid)
 
 	if (it && it->pid == pid) {
 		pthread_mutex_lock(&it->turn);
-		it->is_taken = true;
+		if (!it->is_read)
+			read_listing(it);
 		pthread_mutex_unlock(&it->turn);
 		if (it->text && (file = syscall(SYS_memfd_create, "smaps", 0)) >= 0 && pwrite(file, it->text, it->size, 0) != it->size)
 			close_safe(&file);

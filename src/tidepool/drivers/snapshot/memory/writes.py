@@ -11,7 +11,7 @@ import fcntl
 import os
 import struct
 from collections.abc import Iterator
-from contextlib import suppress
+from contextlib import contextmanager
 from itertools import count
 
 from tidepool.checkpoint.capture.held import MAX_THREADS
@@ -72,13 +72,13 @@ class WriteWatch:
         counts = []
 
         def mark(name: str) -> None:
-            with suppress(OSError):  # as before Linux 6.7. What has no mark is compared again.
+            with self._forgetting_on_failure(name):
                 if name not in self._watches:
                     fcntl.ioctl(offered[name], _API, _HANDSHAKE)
                     self._watches[name] = os.dup(offered[name])
                 pages = union([shared[name]], self._unwritten.get(name))
                 if len(pages := pages[np.diff(pages)[:, 0] >= _LEAST_PAGES]):
-                    pages = self._register(name, _mappings(spaces[name], _WATCHABLE), pages)
+                    pages = self._register(name, _mappings(spaces[name], _WATCHABLE), pages, pages)
                     self._protect(name, pages, True)
                     counts.append(size_of(pages))
 
@@ -97,9 +97,11 @@ class WriteWatch:
         """
         if name in self._watches and len(quiet):
             mappings = _mappings(space, _WATCHABLE | Flag.SMALL)
-            with suppress(OSError):
+            with self._forgetting_on_failure(name):
                 space.protect(
-                    self._register(name, mappings[np.diff(mappings)[:, 0] >= _LEAST_MAPPING], quiet)
+                    self._register(
+                        name, mappings[np.diff(mappings)[:, 0] >= _LEAST_MAPPING], quiet, no_spans()
+                    )
                 )
 
     def close(self) -> None:
@@ -107,20 +109,26 @@ class WriteWatch:
         for watch in watches.values():
             os.close(watch)
 
-    def _register(self, name: str, mappings: Spans, pages: Spans) -> Spans:
-        """Returns the pages that can now be marked. A mapping is registered whole, or it would be split."""
+    @contextmanager
+    def _forgetting_on_failure(self, name: str) -> Iterator[None]:
+        """As before Linux 6.7. All of that process's pages are then read and compared again."""
+        try:
+            yield
+        except OSError:
+            self._shares.pop(name, None)
+            if name in self._watches:
+                os.close(self._watches.pop(name))
+
+    def _register(self, name: str, mappings: Spans, pages: Spans, overwritten: Spans) -> Spans:
+        """Returns the pages that can now be marked. A mapping is registered whole, or it would be split.
+
+        Some kernels leave dead marks on one that has moved. Those go, but for any that will be `overwritten`.
+        """
         mappings, known = mappings[meet(mappings, pages)], self._registered.get(name, no_spans())
         new = mappings[~meet(mappings, known)]
-        try:
-            for start, stop in (new * PAGE).tolist():
-                fcntl.ioctl(
-                    self._watches[name], _REGISTER, struct.pack("4Q", start, stop - start, _WRITES, 0)
-                )
-            self._protect(name, new, False)  # some kernels leave dead marks on a mapping that has moved
-        except OSError:
-            os.close(self._watches.pop(name))
-            self._shares.pop(name, None)
-            raise
+        for start, stop in (new * PAGE).tolist():
+            fcntl.ioctl(self._watches[name], _REGISTER, struct.pack("4Q", start, stop - start, _WRITES, 0))
+        self._protect(name, outside(new, overwritten), False)
         self._registered[name] = union([known, new])
         return common(pages, mappings)
 
