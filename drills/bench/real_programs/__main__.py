@@ -1,8 +1,9 @@
 """What a save and a restore of real programs cost on a local pool, beside the roofline and the peers.
 
 CASES are the programs java, torch, minimap2 and stencil; the shapes plain, scattered, forked, processes,
-cold and large; and slowdown. By default all run but cold and large, which need 25 GB of disk each. A program
-takes about two minutes, and its peers as long again. It needs root, for namespaces and for stock CRIU.
+cold, large and largest; and slowdown. By default all run but the last three shapes, which need 25 GB of disk
+each, and up to 50 of memory. A program takes about two minutes, and its peers as long again.
+It needs root, for namespaces and for stock CRIU.
 
 \b
 python -m drills.bench.real_programs stencil --no-peers --no-restore --saves 1
@@ -61,7 +62,7 @@ def main(
     if inside:
         _measure(names[0], inside, plan)
         return
-    names = names or tuple(name for name in CASES if name not in ("cold", "large"))
+    names = names or tuple(name for name in CASES if name not in ("cold", "large", "largest"))
     parts = [(name, "pool") for name in names]
     parts += [(name, "peers") for name in names if name in PROGRAMS and with_peers]
     _prepare(parts)

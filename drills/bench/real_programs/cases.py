@@ -47,6 +47,7 @@ SHAPES = {
     "processes": Shape(0, processes=400, own_mib=1),
     "cold": Shape(1900, file_mib=5700),
     "large": Shape(7600),
+    "largest": Shape(15250),
 }
 
 
@@ -95,6 +96,8 @@ def measure_shape(shape: Shape, plan: Plan, figures: Figures) -> None:
         job.save()
     job.evict("cold")
     first_peak = job.agents_peak()
+    figures["cpu/until it was first saved whole"].append(job.cpu_so_far())
+    figures["pause/until then"].append(job.longest_pause())
     for _ in range(plan.saves):
         job.evict("cold")
         spent = job.save()

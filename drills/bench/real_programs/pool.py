@@ -72,6 +72,12 @@ class Job:
         Path(f"/proc/{self._runner}/clear_refs").write_text("5")
         return peak
 
+    def cpu_so_far(self) -> float:
+        return self._gauges()["cpu"]
+
+    def longest_pause(self) -> float:
+        return max((end - start for start, end in self._stills()), default=0)
+
     def evict(self, name: str) -> None:
         """Takes one of the job's files out of the page cache, which keeps whatever the agent has mapped."""
         with (self.work / name).open("rb") as file, open(os.pidfd_open(self._runner), "rb", 0) as agent:
