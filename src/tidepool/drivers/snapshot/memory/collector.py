@@ -11,6 +11,7 @@ import time
 from collections import defaultdict
 from collections.abc import Callable
 from contextlib import ExitStack, suppress
+from dataclasses import replace
 from functools import partial
 from pathlib import Path
 from typing import NamedTuple
@@ -48,6 +49,7 @@ from tidepool.drivers.snapshot.memory.writes import WriteWatch
 
 LONGEST_SECONDS = 240.0  # from a dump's start, so that a snapshot is given up within five minutes
 MOST_COMPARED_PAGES = 2**22  # in a pause, of all processes together. That takes about a second.
+_SIMPLE_PAGES = 2**18  # of addresses
 _VIEW = struct.Struct("2Q")
 
 
@@ -70,7 +72,7 @@ class Collector(Server):
         self._is_closed, self._deadline = False, time.monotonic() + LONGEST_SECONDS
         self._spaces: dict[int, tuple[str, Space]] = {}
         self._sources: dict[str, Array] = {}  # for each mapping, a row that is equal within a family
-        self._ids: dict[str, int] = {}  # each process's, as the agent knows it
+        self._shared_by_simple: list[int] = []  # pages
         self._views: dict[str, list[_View]] = defaultdict(list)
         self._extracts: dict[str, Extract] = {}
         self._index = index.Index({}, {})
@@ -86,12 +88,15 @@ class Collector(Server):
             self.stop()
             if self.error or self._is_closed:
                 raise OSError(f"its memory was not handed over ({self.error})")
-            ids = _ids_here(init)
-            self._ids = {name: ids.get(pid, 0) for pid, (name, _) in self._spaces.items()}
             spaces = {name: space for name, space in self._spaces.values() if len(space.mappings)}
-            self._add_processes(spaces, may_put_off)
+            added = self._index.processes
+            self._add_processes({name: its for name, its in spaces.items() if name not in added}, may_put_off)
             if self._put_off:
                 return {}
+            self._index.processes, ids = {name: added[name] for name in spaces}, _ids_here(init)
+            for pid, (name, _) in self._spaces.items():
+                for file in (file_name(name, each) for each in added[name].windows) if name in added else ():
+                    self._extracts[file] = replace(self._extracts[file], process=ids.get(pid, 0))
             for name, views in self._views.items():
                 self._add_views(name, views)
             if len(content := msgspec.msgpack.encode(self._index)) > index.MAX_BYTES:
@@ -131,8 +136,9 @@ class Collector(Server):
             self._spaces, self._extracts, self._index = {}, {}, index.Index({}, {})
 
     def _serve(self, request: Request, line: socket.socket) -> None:
-        files = [self._keep(file) for file in request.files[:3]]
+        files, done = [self._keep(file) for file in request.files[:3]], None
         if request.kind is Kind.PROCESS:
+            done = next(reversed(self._spaces.values()), None)  # the engine has left that one for good
             table, (memory, pagemap, smaps) = np.frombuffer(request.rest, np.int64).reshape(-1, 6), files
             for watch in request.files[3:]:
                 if os.readlink(f"/proc/self/fd/{watch}") == "anon_inode:[userfaultfd]":
@@ -152,6 +158,18 @@ class Collector(Server):
             size = os.fstat(files[0]).st_size
             self._add_object(request.name, size, [Extract(files[0], size)])
         line.sendall(b"y")
+        if done:
+            self._add_if_simple(*done)
+
+    def _add_if_simple(self, name: str, space: Space) -> None:
+        """One that is small, and shares next to nothing, need not wait for the others."""
+        if 0 < size_of(space.mappings) <= _SIMPLE_PAGES and name not in self._offered:
+            sole, shared = space.find_pages(no_spans())
+            if size_of(shared) < LEAST_PAGES:
+                self._add_process(
+                    name, space, sole, shared, Share(), np.zeros(len(space.mappings), np.int64), None
+                )
+                self._shared_by_simple.append(size_of(shared))
 
     def _keep(self, file: int) -> int:
         if not stat.S_ISREG(os.fstat(file).st_mode):
@@ -173,7 +191,8 @@ class Collector(Server):
         for name in spaces.keys() - {largest, *sharers}:  # on which threads would only take turns at Python
             find(name)
         if spaces:
-            find(largest, not kept and sum(size_of(shared) for _, shared in found.values()) < LEAST_PAGES)
+            counts = (*self._shared_by_simple, *(size_of(shared) for _, shared in found.values()))
+            find(largest, not kept and sum(counts) < LEAST_PAGES)
         candidates, bases, families = {}, {}, dict[bytes, int]()
         for name, space in spaces.items():
             bases[name], places = np.zeros(len(space.mappings), np.int64), no_spans()
@@ -236,7 +255,7 @@ class Collector(Server):
                 WINDOW_PAGES * PAGE,
                 first * PAGE,
                 own[start:stop] - first,
-                self._ids[name],
+                0,
                 with_others[with_others // WINDOW_PAGES == window] - first,
                 writes,
             )
