@@ -95,8 +95,8 @@ class Collector(Server):
                 return {}
             self._index.processes, ids = {name: added[name] for name in spaces}, _ids_here(init)
             for pid, (name, _) in self._spaces.items():
-                for file in (file_name(name, each) for each in added[name].windows) if name in added else ():
-                    self._extracts[file] = replace(self._extracts[file], process=ids.get(pid, 0))
+                for path in (file_name(name, each) for each in added[name].windows) if name in added else ():
+                    self._extracts[path] = replace(self._extracts[path], process=ids.get(pid, 0))
             for name, views in self._views.items():
                 self._add_views(name, views)
             if len(content := msgspec.msgpack.encode(self._index)) > index.MAX_BYTES:
