@@ -56,6 +56,33 @@ Their hosts' disks are of no use, and everyone who could take their jobs is rebo
 | Keep their saves young | Not run. Drafts are five minutes old already, and the stay loses less than that. |
 | Learn the hour from yesterday, or from systemd's scheduled shutdown | Not built. A declared reboot cost 2.8 points, as all last saves share the links. The stay needs no guess. |
 
+## One way of leaving
+
+A reclaim and a stop were two states of an instance that excluded each other, and each dropped the job if the other came first ([9660](bugs/9660-a-stop-meets-a-reclaim-or-an-end.md)). A suspend is a stop.
+They are now two facts, which may come in any order: a reclaim says that the job stops at once, and a stop that its last capture goes to the disk.
+
+**The wait for a signal gave way to a fact.** On every safe host the kernel notes a stranger's signal before the job can take it, and no driver then passes on a capture or an exit. So the core believes both at once, which also takes 0.25 s off every job's end.
+
+| The stop finds the job | It is |
+|---|---|
+| Running, or halted by a reclaim | Parked |
+| Being captured, for a reclaim or a limit | Captured again and parked, since it is still frozen. An upload that holds that up is put off. |
+| Succeeded, as the runner or on trial | Parked as its end, and handed in meanwhile if the vault answers |
+| Failed | Handed in if the vault answers within 20 s, and else run again |
+| Captured and killed, after a reclaim | Sent, and the host stays while the holders reboot. The capture is a delta, so its own disk is of no use. |
+
+| Option | Verdict |
+|---|---|
+| Keep the wait, and hold the halted job through it | Not built. A frozen job cannot die of a signal, so outliving the second would show nothing. |
+| Keep a reclaimed job frozen until its capture is out, so that it can always be parked | Not built. It doubles what the owner must spare at every reclaim, for a rare case. |
+
+A test plays 2,592 timings of the three events against the core. `promises-reboots` with seed 2, which had failed, holds: 15 reboots and 14 reclaims repeated nothing.
+
+**Two wrong turns,** both found by the fault simulation within 700 seeds.
+
+- Failures were parked too. A saved end is final, so a failure with a retry left lost both that and its results.
+- A reclaimed host stayed for any holder that was due back, and was itself one of them. A holder that has stayed for 20 s is no longer awaited.
+
 ## On real processes
 
 `python -m drills.bench.reboot`, with 40 jobs on one host and every host off for 5 s: none of 12,063 steps was repeated. Each job stood still for 56 to 59 s, on four cores that four other busy processes shared.
@@ -75,6 +102,6 @@ With 30 jobs, and the broker and controller rebooting too, it was none of 6,010 
 ## What is left
 
 - A parked job's pages are packed and unpacked on their way to the store, which is most of the time of a large one.
-- A job that is saved by exits with 85 is parked only if it exits within 20 s. One that a reclaim has already halted is sent, and not parked.
+- A job that is saved by exits with 85 is parked only if it exits within 20 s. A reclaim's capture is lost if the stop comes after it and no controller is in reach.
 - A job is not saved while the only hosts with room for its copies are all in erased labs, and its status says that it is at risk.
 - The reboot adds about 10 GB to each host's writes, since every job is parked and then saved.
