@@ -64,6 +64,8 @@ print(time.monotonic() - began)
 
 class Taken(NamedTuple):
     stopped: float  # seconds from the command until no job could run
+    job_ran: float  # CPU seconds that the busiest job had meanwhile
+    owner_waited: float  # for the core that she had least of meanwhile, if she was busy
     gone: float  # until the host had nothing left
     owners_share: float  # of her cores meanwhile, if she was busy
     down: list[float]  # for each job
@@ -79,9 +81,11 @@ def steps() -> None:
         taken = [_reclaim_once(jobs, megabytes, is_busy) for _ in range(REPEATS)]
         title = f"{jobs} of {megabytes} MB, {'every core busy' if is_busy else 'a quiet machine'}"
         show(f"{title}: stopped", spread([each.stopped for each in taken]))
+        show(f"{title}: a job's CPU until then", spread([each.job_ran for each in taken]))
         show(f"{title}: gone from the host", spread([each.gone for each in taken]))
         show(f"{title}: down, with no step repeated", spread([x for each in taken for x in each.down]))
         if is_busy:
+            show(f"{title}: her wait for a core until then", spread([each.owner_waited for each in taken]))
             shares = [each.owners_share for each in taken]
             show(f"{title}: her share", f"median {statistics.median(shares):.1%}, least {min(shares):.1%}")
 
@@ -98,9 +102,11 @@ def _reclaim_once(count: int, megabytes: int, is_busy: bool) -> Taken:
         loops = [stack.enter_context(_busy_loop(core)) for core in cores[:2] if is_busy]
         time.sleep(1)
         began, wall, before = time.monotonic(), time.time(), _ran(loops)
+        counts = _ran_and_waited(workers, loops)
         with subprocess.Popen(_reclaim(pool, host), stdout=subprocess.DEVNULL):
             wait_until("the stop", lambda: not any(map(_can_run, workers)), every=0.002)
             stopped, stopped_at = time.monotonic() - began, time.time()
+            since = [now - then for now, then in zip(_ran_and_waited(workers, loops), counts, strict=True)]
         time.sleep(BUSY_SECONDS * is_busy)
         share = (_ran(loops) - before) / (2 * (time.monotonic() - began))
         for loop in loops:
@@ -109,9 +115,8 @@ def _reclaim_once(count: int, megabytes: int, is_busy: bool) -> Taken:
         gone = time.monotonic() - began
         stack.close()
         # A job that hardly gets the CPU may have made its last step some time ago.
-        return Taken(
-            stopped, gone, share, [_down(client, job, wall - 3 * is_busy, stopped_at) for job in jobs]
-        )
+        down = [_down(client, job, wall - 3 * is_busy, stopped_at) for job in jobs]
+        return Taken(stopped, max(since[:count]), max(since[count:], default=0.0), gone, share, down)
 
 
 def _down(client: Client, job: JobId, reclaimed_at: float, stopped_at: float) -> float:
@@ -248,7 +253,12 @@ def _can_run(pid: int) -> bool:
 
 
 def _ran(pids: list[int]) -> float:
-    return sum(int(process_tree.read(f"/proc/{pid}/schedstat").split()[0]) for pid in pids) / 1e9
+    return sum(_ran_and_waited(pids, []))
+
+
+def _ran_and_waited(running: list[int], waiting: list[int]) -> list[float]:
+    fields = [*((pid, 0) for pid in running), *((pid, 1) for pid in waiting)]
+    return [int(process_tree.read(f"/proc/{pid}/schedstat").split()[at]) / 1e9 for pid, at in fields]
 
 
 if __name__ == "__main__":

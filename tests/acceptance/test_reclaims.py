@@ -31,6 +31,22 @@ def at_work(world, *flags):
     return job, host, output
 
 
+def test_with_nowhere_to_go_it_resumes_on_its_host_once_that_is_lent_again(up):
+    world = up(labs=3)
+    job, host, output = at_work(world)
+    with output.open("rb") as file:
+        for name in sorted(world.hosts, key=host.__eq__):
+            world.run("host", "reclaim", world.node(name))
+        world.until(lambda: not world.job_processes(host))
+        world.run("host", "lend", world.node(host))
+        world.status(job, lambda view: view.reason_code == "on_trial")
+        printed_there = file.read()
+    for name in world.hosts:
+        world.run("host", "lend", world.node(name))
+    assert world.status(job, lambda view: view.state == "running").host == host
+    assert b"".join(world.client.logs(job)).startswith(printed_there)
+
+
 @pytest.mark.timeout(300)
 @pytest.mark.parametrize(
     "in_vm", [False, pytest.param(True, marks=pytest.mark.skipif(not IMAGE, reason="no image"))]

@@ -7,6 +7,7 @@ import sys
 import time
 from itertools import product
 from math import inf
+from unittest.mock import Mock
 
 import pytest
 
@@ -154,6 +155,22 @@ def test_only_the_owners_own_traffic_holds_saving_up(tmp_path, monkeypatch):
     lane.book(GIB, time.monotonic())
     assert not look(lo=9 * GIB, eth0=2 * GIB, br0=2 * GIB)
     assert look(lo=9 * GIB, eth0=3 * GIB, br0=2 * GIB)
+
+
+@pytest.mark.parametrize(
+    ("speed", "holds"), [("1000\n", False), ("100\n", True), ("-1\n", True), (None, True)]
+)
+def test_a_video_call_holds_up_saving_only_on_a_thin_or_unknown_link(tmp_path, monkeypatch, speed, holds):
+    monkeypatch.setattr(vacating, "DEVICES", tmp_path)
+    if speed:
+        (tmp_path / "eth0").mkdir()
+        (tmp_path / "eth0/speed").write_text(speed)
+    traffic = vacating._Traffic(Lane(None), tmp_path / "dev")
+    for second in (1, 2):
+        monkeypatch.setattr(vacating, "time", Mock(monotonic=lambda second=second: second))
+        (tmp_path / "dev").write_text(f"\n\neth0:{' 0' * 8} {second * 2_000_000}\n")
+        is_held = traffic.is_owners()
+    assert is_held == holds
 
 
 async def test_a_lane_that_is_held_passes_nothing():

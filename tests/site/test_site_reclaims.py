@@ -37,3 +37,23 @@ def test_a_thin_link_carries_a_last_capture_only_if_it_holds_much_work(unsaved_s
     kept.rest_until = 0.0
     pool.until(lambda: len(pool.starts(job)) == 2, 200 if is_saved else 30)
     assert (pool.starts(job)[1].origin != saved) == is_saved
+
+
+def test_a_job_whose_capture_cannot_leave_resumes_on_its_host_once_that_is_lent_again():
+    pool = Pool(grid("north", 4, 1), imitates_snapshots=True, first_save_seconds=1000.0)
+    job = pool.submit(checkpoint_every=None)
+    pool.run(30)
+    first = pool.starts(job)[0]
+    runner, first.mishap = first.machine, "its host was reclaimed"
+    others = [each for each in pool.machines.values() if each is not runner]
+    for machine in others:
+        machine.lend(False)
+    runner.agent.tell(Lending(False))
+    pool.run(5)
+    runner.lend(True)
+    pool.until(lambda: len(pool.starts(job)) == 2, 10)
+    assert (pool.starts(job)[1].machine, pool.starts(job)[1].began_with) == (runner, first.lines)
+    for machine in others:
+        machine.lend(True)
+    pool.finish(job)
+    pool.until_clean()

@@ -135,6 +135,9 @@ class CopyStore:
         with self._lock:
             self._lent.setdefault(job, {})[source.manifest.checkpoint] = source
 
+    def lent(self, job: JobId, checkpoint: Checkpoint) -> Source | None:
+        return self._lent.get(job, {}).get(checkpoint)
+
     def take_back(self, job: JobId, checkpoint: Checkpoint) -> bool:
         """Stops listing what was lent, and says whether it was. The last reference frees its memory."""
         with self._lock:
@@ -255,7 +258,7 @@ class CopyStore:
                 base = next(found, None)
                 return base and cleanup.enter_context(base)
 
-            source = self._lent.get(job, {}).get(checkpoint)
+            source = self.lent(job, checkpoint)
             if source is None and checkpoint not in self.versions(job) + self.in_memory(job):
                 arrival = cleanup.enter_context(self.arrivals.following(job, checkpoint, stop))
                 source = Relayed(arrival, self.arrivals, stop, open_base) if arrival else None

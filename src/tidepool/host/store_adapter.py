@@ -6,6 +6,7 @@ import time
 from collections.abc import Awaitable, Callable, Collection, Iterator
 from contextlib import ExitStack, contextmanager
 
+from tidepool.checkpoint.exchange import keep
 from tidepool.checkpoint.store import CopyStore
 from tidepool.host.core.departure import VERIFY_RATE
 from tidepool.host.core.events import Checked, Checking, Copy, CopyDamaged, MemoryPinned, Persisted
@@ -111,7 +112,10 @@ class StoreAdapter:
         with self.mishaps.containing(job, "writing a copy"):
             try:
                 with self.noticing_damage(job):
-                    await in_thread(self.store.persist, job, checkpoint)
+                    if own := self.store.lent(job, checkpoint):
+                        await in_thread(keep, self.store, job, own)
+                    else:
+                        await in_thread(self.store.persist, job, checkpoint)
             except (TidepoolError, OSError) as error:
                 log.warning("Job %s: cannot write checkpoint %d: %s", job, checkpoint.number, error)
         is_kept = self.will_keep(job, checkpoint) and checkpoint in self.store.versions(job)

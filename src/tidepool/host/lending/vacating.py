@@ -14,6 +14,7 @@ from tidepool.drivers.sandbox.guards import host_memory
 from tidepool.host.lending.headroom import Headroom
 from tidepool.host.lending.priority import Priority
 from tidepool.host.lending.throttle import Lane
+from tidepool.process_tree import read
 
 log = logging.getLogger(__name__)
 
@@ -21,7 +22,9 @@ log = logging.getLogger(__name__)
 LOOK_SECONDS = (0.005, 0.5)
 HALTING_SECONDS = 0.1  # for which the agent keeps its priority, to stop the jobs
 TRAFFIC_SECONDS = 0.5
-BUSY_RATE = 1 << 20  # of the owner's own uploads, in bytes a second
+# Of the owner's own uploads, in bytes a second and as a share of her link. A video call is under the second.
+BUSY_RATE, BUSY_SHARE = 1 << 20, 0.1
+DEVICES = Path("/sys/class/net")
 WIRE_OVERHEAD = 1.1
 
 
@@ -59,6 +62,11 @@ def _watch(over: threading.Event, give_back: Callable[[], object], up: Lane) -> 
     give_back()
 
 
+def _busy_rate(device: str) -> float:
+    """Only a wired link says its speed, in Mbit/s."""
+    return BUSY_SHARE * int(read(f"{DEVICES}/{device}/speed") or 0) * 1e6 / 8
+
+
 class _Traffic:
     def __init__(self, ours: Lane, devices: Path = Path("/proc/net/dev")) -> None:
         self._ours, self._devices = ours, devices
@@ -70,7 +78,12 @@ class _Traffic:
         if (seconds := time.monotonic() - self._at) >= TRAFFIC_SECONDS:
             rows = (line.replace(":", " ").split() for line in self._devices.read_text().splitlines()[2:])
             sent, own = {row[0]: int(row[9]) for row in rows if row[0] != "lo"}, self._ours.passed
-            most = max((size - self._sent.get(name, size) for name, size in sent.items()), default=0)
-            self._is_owners = most - WIRE_OVERHEAD * (own - self._own) > BUSY_RATE * seconds
+            ours = WIRE_OVERHEAD * (own - self._own)
+            rates = {
+                name: (size - self._sent.get(name, size) - ours) / seconds for name, size in sent.items()
+            }
+            self._is_owners = any(
+                rate > BUSY_RATE and rate > _busy_rate(name) for name, rate in rates.items()
+            )
             self._at, self._own, self._sent = time.monotonic(), own, sent
         return self._is_owners

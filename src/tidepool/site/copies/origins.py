@@ -32,17 +32,16 @@ def newest_draft(state: CampusState, job: Job, lost: Host) -> Capture | None:
     )
 
 
-def only_a_trial_will_do(state: CampusState, job: Job) -> bool:
-    """Whether its lost instance's draft cannot be saved, as it has output that only a trial would upload.
+def awaits_trial(state: CampusState, job: Job, lost: Host) -> bool:
+    """Whether a draft that cannot be saved is kept for a trial, for as long as its work would take again.
 
-    It is then kept while the job waits for a host, for as long as its work would take again.
+    On a host that is lent, the lost instance is in the way. That is borne only for a draft with output
+    that nothing but a trial would upload.
     """
-    find_draft(state, job, None)
-    draft = job.save.draft
-    if not (draft and draft.proposal.carries_output and job.run.may_try(state.is_alone)):
+    draft = newest_draft(state, job, lost) if job.run.may_try(state.is_alone) else None
+    if draft is None or (lost.state.is_lent and not draft.proposal.carries_output):
         return False
-    since = job.save.runner_went(state.clock.now)
-    return bool(keepers_of(state, job, draft)) and not state.clock.reached(since + job.work_in(draft))
+    return not state.clock.reached(job.save.runner_went(state.clock.now) + job.work_in(draft))
 
 
 def could_be_saved_from(state: CampusState, job: Job, host: Host) -> bool:

@@ -3,13 +3,13 @@
 | Its runner                      | The job                                                              |
 |---------------------------------|----------------------------------------------------------------------|
 | is leaving                      | is saved elsewhere if that is quicker, or is the only way            |
-| is due back, with the job       | waits for it, unless doing the work again elsewhere is far quicker   |
+| is due back, with the job       | waits for it, unless another host has its last capture               |
 | is back, with the job parked    | has that capture made its draft, which outranks any older            |
 | is gone                         | waits for a peer that is due back with its draft                     |
 """
 
 from tidepool.model.host_messages import InstanceReport, Parked, Persist, Stay
-from tidepool.model.job import Checkpoint, JobState
+from tidepool.model.job import JobState
 from tidepool.model.line import seen_by
 from tidepool.model.reasons import Reason
 from tidepool.model.site_messages import Skip
@@ -135,7 +135,7 @@ class Returns:
         if (parked or (instance.ending is None if instance else not runner.run)) and detector.is_due_back(
             runner
         ):
-            return None if self._is_quicker_elsewhere(job, runner, parked) else runner
+            return None if parked and self._is_out(job, runner, parked) else runner
         if record.draft is None or any(not host.back_in for host in state.sources(job, record.draft)):
             return None
         for host in state.present.get(job.id, ()):
@@ -146,20 +146,10 @@ class Returns:
                 return host
         return None
 
-    def _is_quicker_elsewhere(self, job: Job, runner: Host, parked: Parked | None) -> bool:
+    def _is_out(self, job: Job, runner: Host, parked: Parked) -> bool:
         """Only hosts that have stayed count. If one is back already, the runner soon will be."""
-        state, record = self._state, job.record
-
-        def is_at_hand(checkpoint: Checkpoint | None) -> bool:
-            sources = state.sources(job, checkpoint) if checkpoint else []
-            return any(not host.back_in and host.since < runner.leaves_since for host in sources)
-
-        if parked and is_at_hand(parked.checkpoint):
-            return True
-        if state.detector.are_many_due() or not is_at_hand(record.checkpoint):
-            return False
-        since = job.unprotected_since if is_at_hand(record.draft) else job.unsaved_since
-        return runner.leaves_since - since + RESTORE_SECONDS < runner.back_in
+        sources = self._state.sources(job, parked.checkpoint)
+        return any(not host.back_in and host.since < runner.leaves_since for host in sources)
 
     def _takes_up(self, job: Job, runner: Host, parked: Parked) -> bool:
         """Makes the capture the job's draft. From then on it is resumed from like any other."""

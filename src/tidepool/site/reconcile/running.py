@@ -7,7 +7,7 @@ from tidepool.model.platforms import ANYWHERE, Platform
 from tidepool.model.reasons import Reason
 from tidepool.model.site_messages import End, Grow, SaveAnswer
 from tidepool.site.copies.keeper import Keeper
-from tidepool.site.copies.origins import newest_draft, only_a_trial_will_do
+from tidepool.site.copies.origins import awaits_trial, newest_draft
 from tidepool.site.copies.rescue import note_halted, rescue
 from tidepool.site.copies.save import Asked
 from tidepool.site.copies.saving import Saving
@@ -80,24 +80,31 @@ class Running:
             return
         job.run.move_after = job.run.leaves_for = None
         job.run.is_moving = job.run.seeks_cores = False
-        # An end that the ledger is told of closes the epoch, and so discards the draft.
-        is_untold = ending is not None and ending.outcome.cause is Cause.LOST
-        is_untold = is_untold and (self._state.is_alone or only_a_trial_will_do(self._state, job))
-        if not asked and self._resumes_from_draft(job, runner, ending, is_untold=is_untold):
+        if not asked and self._resumes_from_draft(job, runner, ending):
             return
         if not (ending and ending.outcome.is_success) and rescue(self._state, self._keeper, job, runner):
             self._restoring.enter(job, RunPhase.RESCUING)
-        elif instance and ending and (ending.output or not (is_untold or parked_on(job, runner))):
+        elif (
+            instance
+            and ending
+            and (ending.output or not (parked_on(job, runner) or self._goes_untold(job, runner, ending)))
+        ):
             self._end(job, placement, runner, instance, ending)
         elif asked and self._state.detector.verdict(runner) is not Verdict.UNKNOWN:
             self._state.change(job, SaveAnswer(requests.is_met(job, asked)))
         else:
             self._replace(job, runner)
 
-    def _resumes_from_draft(self, job: Job, runner: Host, ending: Ending | None, *, is_untold: bool) -> bool:
+    def _goes_untold(self, job: Job, runner: Host, ending: Ending) -> bool:
+        """An end that the ledger is told of closes the epoch, and so discards the draft."""
+        state = self._state
+        return ending.outcome.cause is Cause.LOST and (state.is_alone or awaits_trial(state, job, runner))
+
+    def _resumes_from_draft(self, job: Job, runner: Host, ending: Ending | None) -> bool:
         """Unless its host has ended it for more than leaving the pool, which the ledger must learn."""
         state, verdict = self._state, self._state.detector.verdict(runner)
-        if ending and not is_untold and (ending.outcome.cause is not Cause.LOST or runner.state.is_lent):
+        is_for_more = ending and (ending.outcome.cause is not Cause.LOST or runner.state.is_lent)
+        if ending and is_for_more and not self._goes_untold(job, runner, ending):
             return False
         if verdict is Verdict.UNKNOWN or self._may_be_a_clone(job, runner, verdict):
             return False

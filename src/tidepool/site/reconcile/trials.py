@@ -12,7 +12,7 @@ from tidepool.model.line import placements_of, seen_by, trials_of
 from tidepool.model.reasons import Reason
 from tidepool.model.site_messages import Claim, Note
 from tidepool.site.copies.keeper import Keeper
-from tidepool.site.copies.origins import newest_draft, only_a_trial_will_do
+from tidepool.site.copies.origins import awaits_trial, newest_draft
 from tidepool.site.copies.rescue import rescue
 from tidepool.site.copies.saving import Saving
 from tidepool.site.fleet import Host
@@ -188,7 +188,7 @@ class Trials:
         ):
             self._restoring.enter(job, RunPhase.RESCUING)
         elif is_own and (
-            job.run.may_try(is_alone=True) if state.is_alone else only_a_trial_will_do(state, job)
+            job.run.may_try(is_alone=True) if state.is_alone else awaits_trial(state, job, host)
         ):
             self._restoring.wait(job, is_dead=False)
         else:
