@@ -4,7 +4,7 @@ from itertools import islice
 
 from tidepool.model.line import MOST_TRIALS, trials_of
 from tidepool.site.copies.facts import can_be_sent
-from tidepool.site.copies.rescue import is_quicker_than_redoing, left_behind
+from tidepool.site.copies.rescue import LEAST_HALTED_SECONDS, is_quicker_than_redoing, left_behind
 from tidepool.site.copies.save import Capture
 from tidepool.site.copies.saving import find_draft
 from tidepool.site.fleet import Host
@@ -33,7 +33,7 @@ def newest_draft(state: CampusState, job: Job, lost: Host) -> Capture | None:
 
 
 def awaits_trial(state: CampusState, job: Job, lost: Host) -> bool:
-    """Whether a draft that cannot be saved is kept for a trial, for as long as its work would take again.
+    """Whether a draft that cannot be saved is kept for a trial, for as long as a rescue is awaited.
 
     On a host that is lent, the lost instance is in the way. That is borne only for a draft with output
     that nothing but a trial would upload.
@@ -41,7 +41,8 @@ def awaits_trial(state: CampusState, job: Job, lost: Host) -> bool:
     draft = newest_draft(state, job, lost) if job.run.may_try(state.is_alone) else None
     if draft is None or (lost.state.is_lent and not draft.proposal.carries_output):
         return False
-    return not state.clock.reached(job.save.runner_went(state.clock.now) + job.work_in(draft))
+    patience = max(job.work_in(draft), LEAST_HALTED_SECONDS * job.is_halted_on(lost))
+    return not state.clock.reached(job.save.runner_went(state.clock.now) + patience)
 
 
 def could_be_saved_from(state: CampusState, job: Job, host: Host) -> bool:
