@@ -82,3 +82,23 @@ async def test_it_misses_no_change(start, tmp_path, seed):
     assert unread[0] == 0
     assert unread[1] * 4096 >= 44 * MIB
     assert sum(unread[2:]) > 4 * unread[1]
+
+
+@pytest.mark.parametrize(("changed", "least", "most"), [(0, 0, 32), (96, 88, 112)])
+async def test_the_memory_for_a_second_capture_is_what_it_will_need(start, tmp_path, changed, least, most):
+    program = f"put(at := new(96 * MIB), b'x' * 96 * MIB), move(), put(at, b'y' * {changed} * MIB), move()"
+    job = await start(python=TOOLS + program)
+    (empty := tmp_path / "empty").mkdir()
+    assert await job.at_move()
+    with closing(Tracker(JOB, empty, tmp_path)) as tracker:
+        tracker.prepare(104 * MIB, 2**40)
+        job.sandbox.set_due(True)
+        (capture := tracker.capture(None)).add_virtual_files((await job.sandbox.freeze()).virtual_files)
+        job.sandbox.set_due(False)
+        await job.sandbox.resume()
+        capture.seal(1, 1)  # and saved, so nothing refers to it
+        assert tracker.held.memory_bytes < 32 * MIB  # for its libraries
+        job.go_on()
+        assert await job.at_move()
+        tracker.prepare(104 * MIB, 2**40)
+        assert least * MIB <= tracker.held.memory_bytes <= most * MIB

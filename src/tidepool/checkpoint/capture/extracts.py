@@ -5,13 +5,14 @@ from __future__ import annotations
 import os
 import stat
 from bisect import bisect_right
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from concurrent.futures import Future
 from functools import partial
 from itertools import pairwise
 
 from tidepool.checkpoint.capture.blocks import Blocks, Files, Readers
 from tidepool.checkpoint.capture.imprint import Formers
+from tidepool.checkpoint.capture.probe import Probe
 from tidepool.checkpoint.capture.scan import data_blocks, require_few
 from tidepool.checkpoint.restore.pinned import PinnedFiles
 from tidepool.checkpoint.tables.arrays import BLOCK, BLOCK_PAGES, Array, np, to_masks
@@ -27,6 +28,7 @@ class VirtualFileScan:
         """`moment` is that of the formers, or 0 if unknown. See `Writes`."""
         self._readers, self._formers, self._since = readers, formers, moment
         self.moment = 0  # of this capture
+        self.probe: Callable[[], Probe] | None = None  # to be made after the pause
         self._folders: dict[bytes, list[tuple[Entry, Blocks]]] = {}
         self._tasks: list[Future[None]] = []
         self._block_count = 0
@@ -62,6 +64,7 @@ class VirtualFileScan:
             firsts, stops = flagged(is_quiet[its]).T
             positions = rows["position"][its].astype(np.int64)
             writes.watch(np.stack([positions[firsts], positions[stops - 1] + 1], axis=1) * BLOCK_PAGES)
+        self.probe = partial(Probe, files, edges, rows, self._readers.prints)
         self.moment = watched[0][1].now if watched else 0
 
     def run_over_copy(self, pinned: PinnedFiles) -> None:

@@ -22,6 +22,7 @@ from tidepool.checkpoint.capture.held import MAX_THREADS, HeldPages, Holding, Li
 from tidepool.checkpoint.capture.idle_files import IdleFiles, Overtaken
 from tidepool.checkpoint.capture.imprint import Formers, Imprint, KeptParts
 from tidepool.checkpoint.capture.mappings import Mappings
+from tidepool.checkpoint.capture.probe import Probe
 from tidepool.checkpoint.capture.rot import RotWatch
 from tidepool.checkpoint.capture.scan import Scan, require_few
 from tidepool.checkpoint.capture.sealed import Ancestor, SealedCapture
@@ -90,6 +91,7 @@ class Tracker:
         self.snapshots: WeakSet[SealedCapture] = WeakSet()
         self.watch = spill.Watch()  # over the tables of `latest`
         self.outlook = outlook.Outlook(self.held)
+        self.probe: Probe | None = None  # of the first capture
         self.head_start: HeadStart | None = None
         self.head_starts_barred = self.putting_off_barred = 0
         self._preparing, self._is_due = threading.Lock(), False
@@ -137,11 +139,11 @@ class Tracker:
 
     def prepare(self, directory_bytes: int, memory: int) -> None:
         """Call before the job is asked for a safe point. New memory took most of a large state's pause."""
-        is_known = (
-            self.latest is None or self.outlook.staged_pages is not None
-        )  # a second may need next to none
-        if is_known and (wanted := self.needs(directory_bytes)[1]):
-            self.held.prefault(wanted // PAGE, memory)
+        wanted = self.needs(directory_bytes)[1] // PAGE
+        if self.latest and self.outlook.staged_pages is None:  # a second may need next to none
+            wanted = wanted - self.probe.unchanged_pages(self.key) if self.probe else 0
+        if wanted > 0:
+            self.held.prefault(wanted, memory)
 
     def start_ahead(self, limits: Limits) -> None:
         """Likewise, if much of the next capture will not fit in memory. A capture cuts it short."""
@@ -329,6 +331,9 @@ class Capture(ExitStack):
                 beside = 2 * len(holding.used) if is_kept else pending
                 tracker.outlook.staged_pages = staged = min(_GROWTH * staged, manifest.page_bytes // PAGE)
                 tracker.outlook.keep_memory(staged + beside, self._limits.memory)
+            elif self._virtual_files.probe and manifest.page_bytes > outlook.SMALL_BYTES:
+                tracker.probe = self._virtual_files.probe()
+                tracker.held.kept = min(tracker.held.kept, manifest.page_bytes // PAGE - tracker.probe.pages)
             base = None if len(holding.used) * PAGE == manifest.page_bytes else self._base
             since = base.number if base else 0
             served = [each for each in ancestors if each.manifest.checkpoint.number >= since]
