@@ -572,7 +572,7 @@ class Oracle:
                 and now > self._changed_at[other.id] + notice
             )
             fits = waits and other.needs.within(new.needs) and self._labels[other.id] <= set(host.labels)
-            fits = fits and self.can_start(other, host)
+            fits = fits and self.can_start(other, host) and host.offer.suits(self.lineage.spec_of(other.id))
             # A new job that resumes another's snapshot is a restore too, and no other such goes before it.
             is_ahead = other.epoch > 0 or (other.campus == host.campus and not self.bound_to(new))
             passed_over = fits and not other.faults and is_ahead
