@@ -181,3 +181,24 @@ Then 1,592 ran once each on the code of cfcf2fd4, which was 176 hours of pool ti
 Seed 93003117, with `--snapshots --streams --dear-writes --upkeep`, was the check's fault. It counted a lab as able to run a job, though its one suitable host had been stopped before it ever greeted a controller.
 Seed 93004036, with `--networks --workflows --restricted --damage`, was too: a second rerun of a job now stands for its first rerun, which the check did not know.
 Seed 93004149, with the same options, **still fails**. Its user reruns a job that can never start 12 times, each takes 370 s to fail, and the run allows 4,000 s in all. That limit was not raised.
+
+## Modes together, and hosts of 0.5.1
+
+`--old-hosts` runs 0.5.1's own host core, which it imports from git under another name. Every event and effect is encoded and decoded on the way, so new fields are lost as on the wire.
+An imitation with its features switched off was the other choice, and would have shown only what we remembered of that release. Half of those hosts are upgraded during the faults.
+
+Each mode had passed hundreds of seeds alone. Together, about one seed in a hundred failed at first.
+
+| Seeds | What happened | Fix |
+|---|---|---|
+| 9400127, 9400131, 9500288 | A line of two trials was never adopted. Its holders were old hosts, whose word for a middle epoch does not count. | They are not chosen for such a capture. |
+| 9200073 | A hand-over from a rebooting host looked quick only while it was not under way, so orders went round for ever. | The choice to wait is final. |
+| 9200120 | A reclaimed host was told to write a draft of which it had only a delta, and so dropped it. | It is not told. |
+| 9100265 | Without a broker, an ended job's draft was offered for ever to a host that refused it. | The plan leaves out a peer that the job avoids. |
+| 9401238, 9401275 | A far host that was kept for a job was booked for a draft that it could not resume, and let go, every 13 s. | The draft passes it over. |
+| 9500171, 9500521 | [Two faults of the new way of leaving](reboots.md#one-way-of-leaving) | |
+
+Four were the checks' own. A guest that makes way may capture ahead of its turn (9200051). A job on trial is owed a save, and not a start (9200054).
+A late host can bring the first lab that is not erased (9200084). And a job does not wait for an old host that lacks a feature that it needs (9400947).
+
+The mutant `a_line_outlasts_a_save` was caught as soon as a host was told, and so never reached the ledger's check of rule 6. A second now keeps the line from the hosts, and does.

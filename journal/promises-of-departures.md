@@ -1,6 +1,6 @@
 # Checking reclaims, reboots and trials on a real pool
 
-**No run lost a save, went behind one, or showed a discarded line or end. One promise is broken in a narrow window:** a reboot that meets a reclaim or a job's end repeats work ([9660](bugs/9660-a-stop-meets-a-reclaim-or-an-end.md)).
+**No run lost a save, went behind one, or showed a discarded line or end. One promise was broken in a narrow window,** and has since been mended: a reboot that met a reclaim or a job's end repeated work ([9660](bugs/9660-a-stop-meets-a-reclaim-or-an-end.md)).
 
 ## The problem
 

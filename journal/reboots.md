@@ -78,6 +78,9 @@ They are now two facts, which may come in any order: a reclaim says that the job
 
 A test plays 2,592 timings of the three events against the core. `promises-reboots` with seed 2, which had failed, holds: 15 reboots and 14 reclaims repeated nothing.
 
+Seed 11 then failed in another way. A host had parked its job and gone, and the job was started from an older save, as that was quicker than three minutes of waiting.
+That gained at most two minutes, and only where no hand-over had been possible, so it is gone: a job now waits for a host that is due back with it. Seed 11 then held.
+
 **Two wrong turns,** both found by the fault simulation within 700 seeds.
 
 - Failures were parked too. A saved end is final, so a failure with a retry left lost both that and its results.

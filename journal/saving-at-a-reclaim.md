@@ -42,7 +42,7 @@ The cgroup was of version 1, so jobs' limits were only sampled. The service's ow
 | **The snapshot's own freeze, begun at once for every job** | It is exact already. The engine holds the job until its turn to be captured. |
 
 A VM's monitor looked for a request ten times a second, and now hears of it through inotify. No job runs on in place, even if the owner leaves at once, so there is one path and no clock jumps.
-Issue 202 stays open, as it is about stops from outside.
+Issue 202 stays open, as it is about stops from outside. Parking is no help there: by the time a stop is known, a call may have returned short, so no later capture can be believed.
 
 A job that exits with 85 is killed at once, since its next save may be hours of the owner's CPU away. A checkpoint that it has already handed in is still sent.
 
@@ -52,6 +52,17 @@ A thread watches available memory, the limits of cgroups around the agent, and s
 `MADV_FREE` would let the kernel take a capture's pages by itself. It was not built: a lost page would pass for a damaged copy.
 
 **A wrong guess.** The first watch looked twenty times a second. With every core busy the agent has 1.4% of each, the looks took most of that, and a job of 64 MB had not gone after 300 s.
+
+## With nowhere to go, or lent again
+
+On 3,001 real agents, a class of 60 s came while first saves were queued, and 821 of its 2,177 jobs started over. Their captures were given up once the hosts were lent again, though each lay whole in its own host's memory.
+
+- **A capture that cannot be saved is now kept** for as long as its rescue would be awaited. It was dropped at once, even if the job had no host to repeat the work on.
+- **A host that is lent again parks a whole capture,** and the job resumes there on trial. It offers the slot only then. At first it offered it at once, and the controller ended the instance before the copy was written.
+- A delta is still sent, since the host lacks its base.
+- **Any upload of 1 MB/s held saving up,** and so did a video call, for all 20 minutes. On a wired link the mark is now a tenth of its speed.
+
+That run was not repeated.
 
 ## What a reclaimed host does for others
 

@@ -69,7 +69,8 @@ class Candidates:
         def is_unfit(host: Host) -> bool:
             if job.only_lends(host, draft.proposal.checkpoint) or not host.knows_lines or no_better(host):
                 return True
-            return not could_be_saved_from(state, job, host)
+            # A host that is kept for it afar was chosen for the saved checkpoint's platform.
+            return not (job.could_run_on(host) and could_be_saved_from(state, job, host))
 
         at_hand = [host for host in keepers if job.has_slot_on(host) and not is_unfit(host)]
         host = self._pick(job, at_hand, 0.0, lambda each: each not in at_hand) if at_hand else None
