@@ -19,7 +19,6 @@ from drills.report import describe
 from drills.scenario import Action, Group
 from drills.spread import kit as kits
 from drills.spread.costs import describe_costs
-from drills.spread.gauges import UplinkMeter
 from drills.spread.kit import Kit
 from drills.spread.merge import merge as merge_notes
 from drills.spread.notes import Notebook, read_notes
@@ -44,6 +43,8 @@ _start = click.option("--start", type=float, required=True, metavar="UNIX_TIME",
 @click.group()
 def main() -> None:
     """Run a scenario on many machines."""
+    _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
 
 
 @main.command()
@@ -58,7 +59,7 @@ def prepare(scenario: Path, layout: Path, kit_folder: Path, seed: int | None) ->
     click.echo(f"Seed {kit.seed}.")
     for outage in trace.outages(kit.scenario, kit.seed):
         if outage.action is Action.CUT_OFF:
-            click.echo(f"Cut off {outage.cause} yourself, from {outage.at:.0f} s to {outage.until:.0f} s.")
+            click.echo(f"Play with --firewall, or {outage.cause} will not be cut off at {outage.at:.0f} s.")
 
 
 @main.command()
@@ -88,12 +89,12 @@ def enrol(kit_folder: Path, address: str, data: Path) -> None:
 @_data
 @_notes
 @_start
-@click.option("--count-uplinks", is_flag=True, help="Needs root and nft, and one campus a machine.")
-def play(kit_folder: Path, address: str, data: Path, notes: Path, start: float, count_uplinks: bool) -> None:
+@click.option("--firewall", is_flag=True, help="Needs root and nft, and one campus a machine.")
+def play(kit_folder: Path, address: str, data: Path, notes: Path, start: float, firewall: bool) -> None:
     """Impose this machine's faults. After a real power cut, run it again."""
     share = Share(kit_folder, address, data)
     with closing(Notebook(notes, address)) as notebook:
-        Player(share, start, notebook, UplinkMeter(share) if count_uplinks else None).play()
+        Player(share, start, notebook, firewall).play()
 
 
 @main.command()
@@ -105,8 +106,6 @@ def client(kit_folder: Path, folder: Path, start: float) -> None:
     kit, admin_file = Kit.read(kit_folder), kit_folder / ADMIN_FILE
     if folder.exists():
         raise DrillError(f"{folder} exists. Name a new folder.")
-    _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
-    resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
     scenario, nodes = kit.scenario, kit.entries()
     budgets = {campus.name: campus.uplink * campus.share for campus in scenario.campuses}
     network = kit.layout.network

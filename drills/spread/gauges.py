@@ -2,18 +2,18 @@
 
 import os
 import shutil
-import socket
 import subprocess
 from pathlib import Path
 
 import msgspec
 
+from drills.spread.firewall import chain, replace_table
 from drills.spread.notes import Crossed, Spent, Usage
 from drills.spread.share import Share
 from tidepool import process_tree
 from tidepool.model.views import Role
 
-_TABLE = "ip drill"
+_SECTOR = 512
 
 
 def usage(share: Share) -> Usage:
@@ -24,7 +24,12 @@ def usage(share: Share) -> Usage:
         if process := share.process(node):
             servers |= spent_by_server(node.name, process.pid)
     in_use = _bytes(memory["MemTotal"]) - _bytes(memory["MemAvailable"])
-    return Usage(ticks[3] + ticks[4], sum(ticks), in_use, shutil.disk_usage(share.path).used, servers)
+    disks = (line.split() for line in Path("/proc/diskstats").read_text().splitlines())
+    busy, sectors = max(((int(each[12]), int(each[9])) for each in disks), default=(0, 0))
+    devices = (line.replace(":", " ").split() for line in Path("/proc/net/dev").read_text().splitlines()[2:])
+    sent = max((int(each[9]) for each in devices if each[0] != "lo"), default=0)
+    idle, disk = ticks[3] + ticks[4], shutil.disk_usage(share.path).used
+    return Usage(idle, sum(ticks), in_use, disk, servers, ticks[7], busy / 1000, sectors * _SECTOR, sent)
 
 
 def spent_by_server(name: str, pid: int) -> dict[str, Spent]:
@@ -53,20 +58,14 @@ class UplinkMeter:
     """Has the kernel count this machine's packets to and from other campuses. It needs root and `nft`."""
 
     def __init__(self, share: Share) -> None:
-        homes, campus = share.kit.homes(), share.nodes[0].grant.campus
-        abroad = {homes[node.name] for node in share.kit.scenario.nodes() if node.campus != campus}
-        ips = "{ " + ", ".join(sorted(map(socket.gethostbyname, abroad))) + " }"
+        abroad = share.firewall.abroad()
         chains = (
-            f"chain {name} {{ type filter hook {hook} priority 0; ip {end} {ips} counter name {name}; }}"
+            chain("filter", hook, [f"ip {end} {abroad} counter name {name}"], priority=0)
             for hook, end, name in (("output", "daddr", "sent"), ("input", "saddr", "received"))
         )
-        table = "\n".join([f"table {_TABLE} {{", "counter sent {}", "counter received {}", *chains, "}"])
-        _nft("-f", "-", rules=f"table {_TABLE}\ndelete table {_TABLE}\n{table}\n")
+        replace_table("uplink", "counter sent {}", "counter received {}", *chains)
 
     def read(self) -> Crossed:
-        items = msgspec.json.decode(_nft("--json", f"reset counters table {_TABLE}"))["nftables"]
+        listed = subprocess.check_output(["nft", "--json", "reset counters table ip drill_uplink"])
+        items = msgspec.json.decode(listed)["nftables"]
         return Crossed(**{each["counter"]["name"]: each["counter"]["bytes"] for each in items[1:]})
-
-
-def _nft(*arguments: str, rules: str = "") -> str:
-    return subprocess.check_output(["nft", *arguments], input=rules, text=True)

@@ -20,7 +20,6 @@ from drills.scenario import (
     ON_FOLDERS,
     ON_NETWORK,
     ON_VAULTS,
-    Firewalls,
     Group,
     Scenario,
     read_scenario,
@@ -83,17 +82,25 @@ class Kit(Struct, frozen=True):
     def nodes(self) -> list[Node]:
         """As in a local pool, but each with a port of its own on its machine."""
         homes, port, nodes = self.homes(), self.layout.first_port, []
+        forwarded = itertools.count(port - 1, -1)
         for node in self.local_plan().nodes():
             host = node.settings.host
+            outer = next(forwarded) if self.scenario.firewalls.nat and node.role is Role.SITE else port
             settings = structs.replace(
                 node.settings,
                 listen=f"{self.layout.listen}:{port}",
-                advertise=None if host else f"{homes[node.name]}:{port}",
+                advertise=None if host else f"{homes[node.name]}:{outer}",
                 host=host and structs.replace(host, vms=Vms.OFF),
             )
             nodes.append(structs.replace(node, settings=settings))
             port += _PORTS_A_BROKER if node.role is Role.BROKER else 1
         return nodes
+
+    def port_range(self) -> tuple[int, int]:
+        first, scenario = self.layout.first_port, self.scenario
+        return first - len(scenario.campuses), first + len(
+            scenario.nodes()
+        ) + _PORTS_A_BROKER * scenario.brokers
 
     def entries(self) -> list[NodeEntry]:
         return [
@@ -122,10 +129,8 @@ def prepare(scenario_file: Path, layout_file: Path, seed: int, folder: Path) -> 
         raise DrillError(
             "Only a drill on one machine can aim at a follower, a vault alone or a node's folder."
         )
-    if kit.scenario.firewalls != Firewalls() or any(
-        each.action in ON_NETWORK for each in kit.scenario.faults
-    ):
-        raise DrillError("Only a drill on one machine makes firewalls, slows a host or kills a relay.")
+    if any(each.action in ON_NETWORK for each in kit.scenario.faults):
+        raise DrillError("Only a drill on one machine slows a host or kills a relay.")
     if folder.exists():
         raise DrillError(f"{folder} exists. Name a new folder.")
     founder = init_pool(folder / FOUNDER, FOUNDER, brokers[0].grant.campus, brokers[0].settings)

@@ -7,14 +7,16 @@ from collections.abc import Iterator
 from pathlib import Path
 
 import msgspec
+from msgspec import structs
 
 from drills import trace
-from drills.history.testimony import Survey
+from drills.history.testimony import Printed, Survey
 from drills.record import RECORD_FILE, Begin, Crash, End, Event, Fault, Lent, Links, only, read_record
 from drills.spread.kit import Kit
 from drills.spread.notes import Crossed, Imposed, Note
 
 _SURVEYS_FILE = "witness-disks.jsonl"
+_SPOOLS_FILE = "witness-spools.jsonl"
 _MERGED = (Fault, Lent, Links, Crash)
 
 
@@ -31,6 +33,18 @@ def merge(kit: Kit, folder: Path, notes: dict[str, list[Note]], outside: list[Fa
     (folder / RECORD_FILE).write_bytes(encoder.encode_lines(sorted(events, key=lambda event: event.at)))
     surveys = (note for note in everything if isinstance(note, Survey))
     (folder / _SURVEYS_FILE).write_bytes(encoder.encode_lines(surveys))
+    (folder / _SPOOLS_FILE).write_bytes(encoder.encode_lines(_printed(everything)))
+
+
+def _printed(notes: list[Note]) -> Iterator[Printed]:
+    """A line that a draft carried to another machine belongs to the instance that had it first."""
+    numbers: dict[tuple[str, int], int] = {}
+    seen: set[str] = set()
+    for note in sorted((note for note in notes if isinstance(note, Printed)), key=lambda note: note.at):
+        if new := [line for line in note.text.splitlines(keepends=True) if line not in seen]:
+            seen.update(new)
+            number = numbers.setdefault((note.host, note.file), len(numbers))
+            yield structs.replace(note, file=number, text="".join(new))
 
 
 def _faults(kit: Kit, notes: dict[str, list[Note]]) -> Iterator[Fault]:

@@ -6,8 +6,9 @@ from typing import TypeAlias
 import msgspec
 from msgspec import Struct
 
-from drills.history.testimony import Survey
+from drills.history.testimony import Printed, Survey
 from drills.record import Crash, Entry
+from drills.spread import steps
 
 
 class Imposed(Entry, frozen=True):
@@ -36,6 +37,10 @@ class Usage(Entry, frozen=True):
     memory: int  # in use by everything on it, without what the kernel could take back
     disk: int
     servers: dict[str, Spent]  # a broker's children are NAME-ledger and NAME-vault
+    stolen: int = 0  # of the ticks, by the machine's own host
+    disk_busy: float = 0.0  # seconds so far in which its busiest disk had a request
+    written: int = 0  # to that disk so far
+    sent: int = 0  # so far, by its busiest network device but loopback
 
 
 class Outside(Entry, frozen=True):
@@ -45,7 +50,7 @@ class Outside(Entry, frozen=True):
     useful: float  # the share of its time that it computed
 
 
-Note: TypeAlias = Imposed | Crossed | Usage | Outside | Survey | Crash
+Note: TypeAlias = Imposed | Crossed | Usage | Outside | Survey | Printed | Crash
 
 
 class Notebook:
@@ -55,12 +60,21 @@ class Notebook:
         folder.mkdir(parents=True, exist_ok=True)
         path = folder / f"{address}.jsonl"
         self._file = path.open("ab", buffering=0)
+        self._steps = (folder / f"{address}{steps.SUFFIX}").open("ab", buffering=0)
         self.earlier = _read(path)  # written before a power cut
 
     def write(self, note: Note) -> None:
         self._file.write(msgspec.json.encode(note) + b"\n")
 
+    def copy_steps(self, source: Path) -> None:
+        """Those that are new."""
+        with source.open("rb") as file:
+            file.seek(self._steps.tell())
+            lines, newline, _ = file.read().rpartition(b"\n")
+        self._steps.write(lines + newline)
+
     def close(self) -> None:
+        self._steps.close()
         self._file.close()
 
 

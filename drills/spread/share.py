@@ -2,7 +2,9 @@
 
 import os
 import shutil
+import signal
 import time
+from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, suppress
 from pathlib import Path
@@ -12,15 +14,20 @@ from msgspec import structs
 
 from drills.real.api import DrillError
 from drills.scenario import DAY
+from drills.spread import steps
+from drills.spread.firewall import Firewall
 from drills.spread.kit import FOUNDER, Kit
 from tidepool.client import Client, ClientConfig
 from tidepool.client.deployment import ADMIN_FILE, join_pool
 from tidepool.client.transport import Transport
+from tidepool.host.lending import wish
+from tidepool.local.launcher import launch
 from tidepool.local.plan import Node
 from tidepool.local.pool import BrokerState, LocalPool
 from tidepool.model.errors import TidepoolError
 from tidepool.model.fleet import CampusPlan
 from tidepool.model.views import Role
+from tidepool.node.folder import Layout
 from tidepool.node.tokens import JoinToken
 
 _READY_SECONDS = 300.0
@@ -37,10 +44,32 @@ class Share(LocalPool):
         self.client_file = kit_folder / ADMIN_FILE
         if not self.nodes:
             raise DrillError(f"The kit has no nodes for {address}. Give an address from its layout.")
+        self.firewall = Firewall(self.kit, self.nodes)
+        os.environ["PYTHONPATH"] = str(Path(steps.__file__).parents[2])  # for the launcher
+
+    def launch(self, nodes: Sequence[Node]) -> None:
+        folders = [self.folder(node) for node in nodes if not self.process(node)]
+        launch(self.path / "launch.lock", folders, steps.__name__)
+
+    def tell_to_stop(self, node: Node, is_reboot: bool) -> None:
+        if process := self.process(node):
+            if is_reboot:
+                Layout(self.folder(node)).rebooting.touch()
+            process.send(signal.SIGTERM)
+
+    def set_reclaimed(self, node: Node, is_so: bool) -> None:
+        """As `host reclaim` and `host lend` do, which would take a tenth of a second each to load."""
+        folder = self.folder(node)
+        if is_so:
+            wish.reclaim(folder)
+        else:
+            (folder / wish.RECLAIMED).unlink(missing_ok=True)
+            wish.ring(folder)
 
     def enrol(self) -> None:
         """Waits for the brokers on other machines. Returns once its own nodes listen."""
         config = ClientConfig.load(self.client_file)
+        self.firewall.raise_walls()
         with Client(config) as admin:
             for broker in (node for node in self.kit.nodes() if node.role is Role.BROKER):
                 if broker in self.nodes and broker.name == FOUNDER:

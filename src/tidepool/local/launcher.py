@@ -25,13 +25,13 @@ _ENVIRONMENT = {
 }
 
 
-def launch(lock: Path, folders: Sequence[Path]) -> None:
+def launch(lock: Path, folders: Sequence[Path], module: str = __name__) -> None:
     """Starts those that are not running. Launchers that name the same `lock` take turns."""
     if not folders:
         return
     # It is never interrupted, not even by Ctrl-C, or a node could be started and not recorded.
     with subprocess.Popen(
-        [sys.executable, "-P", "-m", __name__, lock],
+        [sys.executable, "-P", "-m", module, lock],
         stdin=subprocess.PIPE,
         stdout=subprocess.DEVNULL,
         stderr=subprocess.PIPE,
