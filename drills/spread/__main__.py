@@ -23,8 +23,10 @@ from drills.spread.kit import Kit
 from drills.spread.merge import merge as merge_notes
 from drills.spread.notes import Notebook, read_notes
 from drills.spread.outside import describe_classes, run_outside
+from drills.spread.phases import describe_phases
 from drills.spread.player import Player
 from drills.spread.share import Share
+from drills.spread.steps import read_steps
 from drills.windows import describe_windows
 from tidepool.client.deployment import ADMIN_FILE
 from tidepool.model.errors import TidepoolError
@@ -145,7 +147,8 @@ def merge(kit_folder: Path, folder: Path, notes: Path, faults: Path | None) -> N
     merge_notes(kit, folder, noted, outside)
     events = read_record(folder)
     figures = figures_of(events)
-    parts = describe_classes(figures, noted), describe_windows(events), describe_costs(noted)
+    phases = describe_phases(events, read_steps(notes), noted)
+    parts = describe_classes(figures, noted), describe_windows(events), phases, describe_costs(noted)
     click.echo("\n\n".join([describe(events, figures), *map("\n".join, parts)]))
     sys.exit(1 if figures.problems else 0)
 
