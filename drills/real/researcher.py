@@ -3,6 +3,7 @@
 import asyncio
 import base64
 import json
+import math
 import os
 import tempfile
 import time
@@ -72,8 +73,9 @@ class Researchers:
                     if not jobs[view["id"]].is_over:
                         self._note(jobs[view["id"]], sent, view)
                 pause = max(_SAMPLE_SECONDS, self.unfinished / _JOB_SAMPLES_A_SECOND)
-                for job in [job for job in unfollowed.values() if self._is_time_to_follow(job, pause)]:
-                    followers.create_task(self._follow(unfollowed.pop(job.id)))
+                for job in list(unfollowed.values()):
+                    if (at := self._time_to_follow(job)) < time.time() + 1.5 * pause:
+                        followers.create_task(self._follow(unfollowed.pop(job.id), at))
                 await asyncio.sleep(pause)
             for job in unfollowed.values():
                 followers.create_task(self._follow(job))
@@ -108,14 +110,15 @@ class Researchers:
                     raise DrillError(f"A job of class {batch.kind.name} was refused: {error}")
                 await asyncio.sleep(1)
 
-    def _is_time_to_follow(self, job: Job, pause: float) -> bool:
+    def _time_to_follow(self, job: Job) -> float:
         """Each follower holds a connection. Every job has one by its earliest end, which it times."""
         if job.view.get("state", "queued") == "queued":
-            return False
+            return math.inf
         if job.is_over or self.unfinished <= _SMALL_RUN_JOBS or Random(job.id).random() < _FOLLOWED_SHARE:
-            return True
-        started_at = job.view["started_at"]
-        return started_at is not None and time.time() + 2 * pause > started_at + job.task.length
+            return 0.0
+        losses = job.view.get("losses") or {"waiting": 0.0, "redone": 0.0}
+        late = max(0.0, losses["waiting"] + losses["redone"] - 2 * job.batch.kind.step)
+        return float(job.view["started_at"] or math.inf) + job.task.length + late - _FOLLOW_SECONDS
 
     def _note(self, job: Job, sent: float, view: Json) -> None:
         ticking = {"at_risk_seconds": None}
@@ -125,7 +128,8 @@ class Researchers:
         job.view = view
         self.unfinished -= job.is_over - was_over
 
-    async def _follow(self, job: Job) -> None:
+    async def _follow(self, job: Job, at: float = 0.0) -> None:
+        await asyncio.sleep(max(0.0, at - time.time()))
         followed = b""
         while True:
             sent = time.time()
