@@ -151,7 +151,7 @@ class Oracle:
         if isinstance(item, News) and item.is_surplus and item.record and item.record.checkpoint:
             self._check_surplus(machines[receiver].desktop, item.record, item.record.checkpoint)
             self._surplus.add((receiver, (item.job, item.record.checkpoint)))
-        for news in item.jobs if isinstance(item, Assign) else [item]:
+        for news in item.each_job() if isinstance(item, Assign) else [item]:
             if isinstance(news, JobNews) and news.spec:
                 self._labels[news.record.id] = set(news.spec.labels)
         if isinstance(item, Welcome):

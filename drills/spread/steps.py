@@ -1,6 +1,7 @@
 """Starts nodes whose agents write down each step of each job, so that a run can show where its time went.
 
 The agents of a machine append to one file. A step costs them some microseconds, and changes no decision.
+They also share its network card, so a reclaimed one is kept from taking the others' bytes for its owner's.
 """
 
 import os
@@ -16,6 +17,7 @@ from msgspec import Struct
 
 from tidepool.host.core import HostCore, effects, events
 from tidepool.host.instance.worker import Worker
+from tidepool.host.lending import vacating
 from tidepool.local import launcher
 from tidepool.model.host_messages import News, Transfer
 
@@ -144,6 +146,7 @@ def _launch() -> None:
     with (
         patch.object(HostCore, "handle", handle_and_note),
         patch.object(Worker, "_time_start", note_start),
+        patch.object(vacating._Traffic, "is_owners", lambda _: False),
         patch.object(launcher, "_fork_node", fork_with_name),
     ):
         launcher._main()

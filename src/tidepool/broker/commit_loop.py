@@ -109,6 +109,10 @@ class CommitLoop:
     def seconds_deserted(self) -> float:
         return self._core.seconds_deserted
 
+    @property
+    def serves_every_campus(self) -> bool:
+        return self._core.serves_every_campus
+
     def apply(self, use: Callable[[BrokerCore], T]) -> T:
         """What it returns is not yet durable, and must not leave this process."""
         if self.over or self._broken:

@@ -27,7 +27,7 @@ from tidepool.model.host_messages import Inspect, Tail
 from tidepool.model.ids import JobId, UserName
 from tidepool.model.job import JobRecord, Stamp, Stream
 from tidepool.model.live import Answer, Question
-from tidepool.node.running import put_off_collections
+from tidepool.node.running import TAKEOVER_SECONDS, put_off_collections
 
 T = TypeVar("T")
 
@@ -60,6 +60,7 @@ class Leadership:
         self._to_merge: dict[str, list[Record]] = {}  # set-aside ledgers, for the next term to begin with
         self._unfit_to_merge: set[str] = set()
         self._began = asyncio.Event()  # set while there is a commit loop
+        self._takeover_ends = 0.0
 
     @property
     def leading(self) -> bool:
@@ -77,6 +78,12 @@ class Leadership:
     def stamp(self) -> Stamp | None:
         """Of the latest durable write, for a client to keep."""
         return self._commit_loop.stamp_for_clients if self._commit_loop else None
+
+    def is_taking_over(self) -> bool:
+        """Until every campus has a controller again. All the last leader's clients call meanwhile."""
+        if self._commit_loop and self._commit_loop.serves_every_campus:
+            self._takeover_ends = 0.0
+        return time.monotonic() < self._takeover_ends
 
     def commit_loop(self) -> CommitLoop:
         if self._commit_loop is None:
@@ -217,6 +224,7 @@ class Leadership:
             return loaded
 
         put_off_collections()
+        self._takeover_ends = time.monotonic() + TAKEOVER_SECONDS
         await self._merge_into(term)
         was_asked = self._notes.wants_recovery()
         commit_loop = await load()

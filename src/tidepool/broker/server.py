@@ -97,7 +97,8 @@ class Broker:
         routes = Routes(self._folder, self._peers, self._leadership, self._ledger, self._forwarder, dates)
         application = routes.application(self._session, self._vault, self._local_core, self._health)
         application.on_response_prepare.append(self._forwarded.count)
-        async with serve(application, self._folder.listen, tls.server, self._vault.handover):
+        is_pressed = self._leadership.is_taking_over
+        async with serve(application, self._folder.listen, tls.server, self._vault.handover, is_pressed):
             await first_of(
                 self._ledger.run(self._forwarder.follow),
                 self._keep_in_step(),

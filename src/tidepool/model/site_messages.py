@@ -1,5 +1,6 @@
 """What a site controller and the leading broker say to each other. See docs/protocol.md."""
 
+from collections.abc import Iterator
 from typing import TypeAlias
 
 from msgspec import Struct, field
@@ -242,6 +243,14 @@ class Assign(Message, frozen=True):
     hosts: tuple[HostInfo, ...]  # every enrolled host of the pool
     jobs: tuple["JobNews", ...]  # every job that this campus looks after
     key: str = ""  # with which the campus's controllers seal a line. A leader of 0.5.1 knows no lines.
+    # If so, a job that has no spec has that of the one before it. An array's specs would be most of this.
+    shares_specs: bool = False
+
+    def each_job(self) -> Iterator["JobNews"]:
+        spec = None
+        for news in self.jobs:
+            spec = news.spec or spec
+            yield JobNews(news.record, spec) if self.shares_specs and news.spec is None else news
 
 
 class Plans(Message, frozen=True):
@@ -289,6 +298,7 @@ class SiteHello(Message, frozen=True):
     is_forwarded: bool = False  # its address is a NAT's
     lacks_list: bool | None = None  # `saves` is from a missing or damaged file. None before 0.5.1.
     listed_until: float = 0.0  # `Saved.at` of the last save that it saw made, so `saves` is no older
+    shares_specs: bool = False  # it can read such an `Assign`, unlike 0.5.1
 
 
 class FromCampus(Message, frozen=True):

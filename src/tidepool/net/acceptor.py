@@ -3,6 +3,8 @@
 A handshake costs milliseconds of CPU, and diallers give up after a few seconds. Served in order of arrival, a
 crowd gets handshakes only for those who have already left. So the newest go first, those who have left cost
 nothing, and only a few start in each turn of the loop, which keeps established connections on time.
+
+A server with more pressing work lets the crowd in at a trickle. Controllers never queue: jobs wait for them.
 """
 
 import asyncio
@@ -16,9 +18,13 @@ from contextlib import suppress
 from typing import NoReturn, Protocol
 
 from tidepool.net import handover
+from tidepool.net.tls import SITE_MARK
 
 MAX_WAITING = 4096
 _HANDSHAKES_A_TURN = 4
+_MOST_FIRST = 16  # a turn, since anyone can bear the mark
+_TRICKLE_SECONDS = 0.025  # between handshakes, which then take a tenth of a core
+_SITE = handover.as_listed(SITE_MARK)
 _HANDSHAKE_SECONDS = 30.0
 _ACCEPT_AGAIN_SECONDS = 0.5
 
@@ -59,8 +65,13 @@ class Listener:
 
 class Acceptor:
     def __init__(
-        self, entrance: Entrance, tls: ssl.SSLContext, make_protocol: Callable[[], asyncio.Protocol]
+        self,
+        entrance: Entrance,
+        tls: ssl.SSLContext,
+        make_protocol: Callable[[], asyncio.Protocol],
+        is_pressed: Callable[[], bool] = lambda: False,
     ) -> None:
+        self._is_pressed = is_pressed
         self._entrance = entrance
         self._tls = tls
         self._make_protocol = make_protocol
@@ -70,26 +81,32 @@ class Acceptor:
         try:
             async with asyncio.TaskGroup() as handshakes:
                 while True:
-                    await self._accept_arrivals()
-                    for _ in range(min(_HANDSHAKES_A_TURN, len(self._waiting))):
+                    for connection in await self._accept_arrivals():
+                        handshakes.create_task(self._shake_hands(connection))
+                    is_pressed = self._is_pressed()
+                    for _ in range(min(1 if is_pressed else _HANDSHAKES_A_TURN, len(self._waiting))):
                         handshakes.create_task(self._shake_hands(self._waiting.pop()))
-                    await asyncio.sleep(0)
+                    await asyncio.sleep(_TRICKLE_SECONDS if is_pressed else 0)
         finally:
             for connection in self._waiting:
                 connection.close()
 
-    async def _accept_arrivals(self) -> None:
-        """Waits for one only if none is waiting."""
+    async def _accept_arrivals(self) -> list[socket.socket]:
+        """Waits for one only if none is waiting. Returns those that do not queue."""
+        first: list[socket.socket] = []
         if not self._waiting:
             await readable(self._entrance.fileno())
         try:
-            self._waiting.extend(self._entrance.arrivals(MAX_WAITING))
+            for each in self._entrance.arrivals(MAX_WAITING):
+                is_first = len(first) < _MOST_FIRST and _SITE in handover.first_packet(each)
+                (first if is_first else self._waiting).append(each)
             while len(self._waiting) > MAX_WAITING:
                 self._waiting.popleft().close()
         except OSError as error:  # out of descriptors, most likely
             if not self._waiting:
                 log.warning("Cannot accept a connection: %s", error)
                 await asyncio.sleep(_ACCEPT_AGAIN_SECONDS)
+        return first
 
     async def _shake_hands(self, connection: socket.socket) -> None:
         if has_left(connection):

@@ -21,9 +21,21 @@ def line_for_connections() -> tuple[socket.socket, socket.socket]:
     return ends
 
 
+def as_listed(mark: Sequence[str]) -> bytes:
+    """By TLS, in a dialler's first packet."""
+    return b"".join(bytes([len(name)]) + name.encode() for name in mark)
+
+
+def first_packet(connection: socket.socket) -> bytes:
+    try:
+        return connection.recv(_HELLO_BYTES, socket.MSG_PEEK | socket.MSG_DONTWAIT)
+    except OSError:
+        return b""
+
+
 class Sender:
     def __init__(self, mark: Sequence[str], line: socket.socket) -> None:
-        self._mark = b"".join(bytes([len(name)]) + name.encode() for name in mark)  # as TLS lists them
+        self._mark = as_listed(mark)
         self._line = line
 
     def attach(self, listener: socket.socket) -> None:
@@ -44,10 +56,7 @@ class Sender:
         return staying
 
     def _is_marked(self, connection: socket.socket) -> bool:
-        try:
-            hello = connection.recv(_HELLO_BYTES, socket.MSG_PEEK | socket.MSG_DONTWAIT)
-        except OSError:
-            return False
+        hello = first_packet(connection)
         return self._mark in hello or hello.startswith(PING_OPENING)
 
 

@@ -32,17 +32,25 @@ _BEARER = re.compile(r"(?i:bearer) +([!-~]{1,200})")
 
 @asynccontextmanager
 async def serve(
-    app: web.Application, listen: Address, tls: ssl.SSLContext, sender: handover.Sender | None = None
+    app: web.Application,
+    listen: Address,
+    tls: ssl.SSLContext,
+    sender: handover.Sender | None = None,
+    is_pressed: Callable[[], bool] = lambda: False,
 ) -> AsyncIterator[int]:
     """Serves `app` until the block ends. Yields the port, which the system picks if `listen` has port 0."""
     with _listener(listen) as listener:
-        async with serve_entrance(app, Listener(listener, sender), tls, listener.close):
+        async with serve_entrance(app, Listener(listener, sender), tls, listener.close, is_pressed):
             yield listener.getsockname()[1]
 
 
 @asynccontextmanager
 async def serve_entrance(
-    app: web.Application, entrance: Entrance, tls: ssl.SSLContext, shut: Callable[[], None] = lambda: None
+    app: web.Application,
+    entrance: Entrance,
+    tls: ssl.SSLContext,
+    shut: Callable[[], None] = lambda: None,
+    is_pressed: Callable[[], bool] = lambda: False,
 ) -> AsyncIterator[None]:
     """At the end, `shut` is called before the open connections are closed, so that none dials again."""
     runner = web.AppRunner(
@@ -55,7 +63,7 @@ async def serve_entrance(
     await runner.setup()
     assert runner.server is not None
     try:
-        acceptor = asyncio.create_task(Acceptor(entrance, tls, runner.server).run())
+        acceptor = asyncio.create_task(Acceptor(entrance, tls, runner.server, is_pressed).run())
         acceptor.add_done_callback(_stop_owner_on_failure())
         try:
             yield

@@ -158,6 +158,7 @@ class ControllerCore:
             saves=self.known_saves(self.records().values()),
             was_away=self._was_away,
             lacks_list=False,
+            shares_specs=True,
         )
 
     def broker_lost(self, now: float) -> None:

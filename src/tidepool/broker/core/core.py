@@ -238,6 +238,11 @@ class BrokerCore:
             return 0.0
         return seconds if len(self.members.brokers()) > 2 else 0.0
 
+    @property
+    def serves_every_campus(self) -> bool:
+        """That has had a controller."""
+        return self._assignments.appointments.keys() <= self._outbox.routes.keys()
+
     def tick(self) -> None:
         if not self.halted:
             self._do("judging the ledger", self.trust.tick)

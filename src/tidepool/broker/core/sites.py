@@ -130,6 +130,7 @@ class Sites:
                     link,
                     now,
                     hello.is_forwarded,
+                    hello.shares_specs,
                 )
             )
             self._trust.tick()

@@ -36,6 +36,7 @@ class Controller:
     link: LinkId
     since: float
     is_forwarded: bool
+    shares_specs: bool
 
 
 def _least_loaded(controllers: Iterable[Controller], loads: Counter[str]) -> Controller:
@@ -295,11 +296,12 @@ class Assignments:
         )
 
     def _assign(self, campus: CampusName) -> Assign:
-        jobs = tuple(
-            JobNews(record, family.submission.spec_of(task_of(job)))
-            for job, family in self._jobs.on_campus[campus].items()
-            if (record := self._jobs.record(family, task_of(job)))
-        )
-        return Assign(
-            self.plans(), tuple(self._directory.lines.values()), jobs, self._signer.line_key(campus)
-        )
+        shares = self.connected[self.appointments[campus].controller].shares_specs
+        jobs, last = [], None
+        for job, family in sorted(self._jobs.on_campus[campus].items(), key=lambda each: each[1].number):
+            if record := self._jobs.record(family, task := task_of(job)):
+                spec = family.submission.spec_of(task)
+                jobs.append(JobNews(record, None if shares and spec == last else spec))
+                last = spec
+        hosts = tuple(self._directory.lines.values())
+        return Assign(self.plans(), hosts, tuple(jobs), self._signer.line_key(campus), shares)

@@ -5,6 +5,7 @@ from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
 from functools import partial
 from itertools import chain, islice
+from math import inf
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -27,6 +28,7 @@ MAX_DISPATCHES_PER_ROUND = 1_000  # keeps the event loop moving; the next drain 
 MOST_RESERVING = 8  # users in a round, since each has every host compared
 MOST_UNSEEN = 100  # a controller places all that it is sent in one turn, and is silent meanwhile
 SIBLINGS_PULL = 0.04  # of a campus's slots: an array's inputs then cross fewer uplinks
+WORTH_A_WAIT = 0.1  # of its slots: a campus that is so much emptier is waited for, while it places jobs
 LAST_RESORT = 3.0  # beyond any other pressure: a campus that cannot save its jobs well gets what fits nowhere
 EASY_LINK_USE = 0.7  # of a budget. Use beyond it counts against a campus as its busy slots do.
 MOST_LAB_STRAIN = 0.04  # saves fill lab links by design, so more would only unbalance the campuses
@@ -262,11 +264,33 @@ class Dispatcher:
             )
 
         campuses = sorted(self._open_to(demand), key=cost)
+        if demand.home is None and (emptiest := self._catching_up(demand, places)) < inf:
+            campuses = [each for each in campuses if cost(each)[1] < emptiest + WORTH_A_WAIT]
         fitting = (places.find(campus, demand) for campus in campuses)
         cramped = (
             places.short_of_disk.get((c, demand)) for c in campuses if self._would_clear_disk(c, demand)
         )
         return next(filter(None, chain(fitting, cramped)), None)
+
+    def _catching_up(self, demand: Demand, places: "_Places") -> float:
+        """The least pressure of the campuses that could take it, once they have placed their last jobs.
+
+        Or quick controllers' campuses would fill up, and their restores would all have to cross uplinks.
+        """
+        behind = [(campus, each) for campus, each in self.intakes.items() if len(each.unseen) >= MOST_UNSEEN]
+        if not behind or self._jobs.counts[JobState.QUEUED] >= sum(e.openings for e in self.intakes.values()):
+            return inf
+        return min(
+            (
+                self._pressure(campus, intake)
+                for campus, intake in behind
+                if intake.openings
+                and demand not in intake.backoffs
+                and allows(demand.campuses, campus)
+                and places.find(campus, demand)
+            ),
+            default=inf,
+        )
 
     def _would_clear_disk(self, campus: CampusName, demand: Demand) -> bool:
         """For one job of each kind at a time."""
