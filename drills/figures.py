@@ -15,6 +15,7 @@ from drills.scenario import Action
 
 LINK_WINDOW_SECONDS = 10
 _IN_FLIGHT_SECONDS = 0.25  # a save this soon after a server's fault may have passed that server before it
+_UNFOLLOWED_SECONDS = 2.0  # a job that nobody asked for until so long after its end counts to the commit
 _LEAST_IDLE_SHARE = 0.05
 _FATAL = (Action.KILL, Action.POWER_OFF, Action.WIPE, Action.RECLAIM, Action.SHUT_DOWN)
 
@@ -146,7 +147,10 @@ def _jobs(events: list[Event]) -> dict[str, _Job]:
                 if event.view["started_at"] is not None:
                     job.started = min(job.started, event.view["started_at"])
             case record.Output(final=True):
-                jobs[event.job].ended = min(jobs[event.job].ended, event.at)
+                job = jobs[event.job]
+                over = job.views[-1]["ended_at"] if job.views else None
+                is_unfollowed = over is not None and event.sent > over + _UNFOLLOWED_SECONDS
+                job.ended = min(job.ended, over if over and is_unfollowed else event.at)
             case record.History():
                 jobs[event.job].instances = [each for each in event.instances if not each["on_trial"]]
             case record.Withdraw():

@@ -3,13 +3,14 @@
 import asyncio
 import base64
 import json
-import math
 import os
 import tempfile
 import time
 import zlib
+from collections import defaultdict
 from dataclasses import dataclass, field
 from pathlib import Path
+from queue import Empty, SimpleQueue
 from random import Random
 
 from drills.computing.programs import PROGRAMS, build
@@ -18,6 +19,8 @@ from drills.real.answers import WrongAnswer, check_program, check_standard
 from drills.real.api import Api, DrillError
 from drills.record import Answer, History, Json, Output, Probe, Recorder, Status, Submit, Withdraw
 from drills.trace import Batch, Task
+from tidepool.client import Client
+from tidepool.model.errors import TidepoolError
 
 OVER = ("succeeded", "failed", "cancelled")
 _JOBS = Path(standard.__file__).parent
@@ -26,6 +29,8 @@ _JOB_SAMPLES_A_SECOND = 500  # over the whole run, so that watching does not bec
 _FOLLOW_SECONDS, _LARGE_RUN_FOLLOW_SECONDS = 5, 20
 _SMALL_RUN_JOBS = 400  # with more unfinished, only a sample is followed from start to end
 _FOLLOWED_SHARE = 0.05
+_MOST_JUDGED = 32  # at once. Thousands of new connections would keep this process in handshakes for good.
+_MOST_FETCHED_BY_COMMAND = 5000  # jobs of a run, since loading it takes a fifth of a second
 _OVERLOADED_EXIT_CODE = 3
 
 
@@ -56,6 +61,8 @@ class Researchers:
         self._folder = folder
         self._cutoff = cutoff
         self._commands = asyncio.Semaphore(8)
+        self._judges = asyncio.Semaphore(_MOST_JUDGED)
+        self._clients: dict[Path, SimpleQueue[Client]] = defaultdict(SimpleQueue)
 
     async def see_through(self, key: str, batch: Batch) -> None:
         """The caller has added the batch's jobs to `unfinished`."""
@@ -73,9 +80,8 @@ class Researchers:
                     if not jobs[view["id"]].is_over:
                         self._note(jobs[view["id"]], sent, view)
                 pause = max(_SAMPLE_SECONDS, self.unfinished / _JOB_SAMPLES_A_SECOND)
-                for job in list(unfollowed.values()):
-                    if (at := self._time_to_follow(job)) < time.time() + 1.5 * pause:
-                        followers.create_task(self._follow(unfollowed.pop(job.id), at))
+                for job in [job for job in unfollowed.values() if self._is_time_to_follow(job)]:
+                    followers.create_task(self._follow(unfollowed.pop(job.id)))
                 await asyncio.sleep(pause)
             for job in unfollowed.values():
                 followers.create_task(self._follow(job))
@@ -110,15 +116,11 @@ class Researchers:
                     raise DrillError(f"A job of class {batch.kind.name} was refused: {error}")
                 await asyncio.sleep(1)
 
-    def _time_to_follow(self, job: Job) -> float:
-        """Each follower holds a connection. Every job has one by its earliest end, which it times."""
+    def _is_time_to_follow(self, job: Job) -> bool:
+        """Each follower holds a connection, so most jobs of a large run are read only once they are over."""
         if job.view.get("state", "queued") == "queued":
-            return math.inf
-        if job.is_over or self.unfinished <= _SMALL_RUN_JOBS or Random(job.id).random() < _FOLLOWED_SHARE:
-            return 0.0
-        losses = job.view.get("losses") or {"waiting": 0.0, "redone": 0.0}
-        late = max(0.0, losses["waiting"] + losses["redone"] - 2 * job.batch.kind.step)
-        return float(job.view["started_at"] or math.inf) + job.task.length + late - _FOLLOW_SECONDS
+            return False
+        return job.is_over or self.unfinished <= _SMALL_RUN_JOBS or Random(job.id).random() < _FOLLOWED_SHARE
 
     def _note(self, job: Job, sent: float, view: Json) -> None:
         ticking = {"at_risk_seconds": None}
@@ -128,8 +130,12 @@ class Researchers:
         job.view = view
         self.unfinished -= job.is_over - was_over
 
-    async def _follow(self, job: Job, at: float = 0.0) -> None:
-        await asyncio.sleep(max(0.0, at - time.time()))
+    async def _follow(self, job: Job) -> None:
+        followed = None if job.is_over else await self._read_to_end(job)
+        async with self._judges:
+            await self._close(job, await self._read_to_end(job) if followed is None else followed)
+
+    async def _read_to_end(self, job: Job) -> bytes:
         followed = b""
         while True:
             sent = time.time()
@@ -140,7 +146,9 @@ class Researchers:
                 self._record.write(Output(sent, job.id, len(followed), data, part["length"], part["final"]))
             followed += data
             if part["final"] and len(followed) >= part["length"]:
-                break
+                return followed
+
+    async def _close(self, job: Job, followed: bytes) -> None:
         self._note(job, time.time(), await job.api.get(f"/v1/jobs/{job.id}"))
         instances = await self.note_history(job)
         if not job.withdrawn:
@@ -159,7 +167,10 @@ class Researchers:
             raise WrongAnswer(f"it ended as {job.view['state']}: {job.view['reason']}")
         if (folder / "stdout").read_bytes() != followed:
             raise WrongAnswer("its output is not what a follower was shown")
-        code, _, error = await self._tidepool(job.api, "fetch", job.id, str(folder / "results"))
+        if len(self.jobs) <= _MOST_FETCHED_BY_COMMAND:
+            code, _, error = await self._tidepool(job.api, "fetch", job.id, str(folder / "results"))
+        else:
+            code = bool(error := await asyncio.to_thread(self._fetch, job, folder / "results"))
         if code:
             raise WrongAnswer(f"its results cannot be fetched: {error}")
         kind = job.batch.kind
@@ -168,6 +179,21 @@ class Researchers:
         return await asyncio.to_thread(
             check_standard, job.id, kind, job.task, folder, instances, self._cutoff
         )
+
+    def _fetch(self, job: Job, folder: Path) -> str:
+        """Returns what went wrong."""
+        idle = self._clients[job.api.client_file]
+        try:
+            client = idle.get_nowait()
+        except Empty:
+            client = Client(job.api.client_file)
+        try:
+            client.fetch(job.id, folder)
+        except TidepoolError as error:
+            return error.message
+        finally:
+            idle.put(client)
+        return ""
 
     async def _tidepool(self, api: Api, *arguments: str) -> tuple[int, str, str]:
         async with self._commands:

@@ -6,7 +6,7 @@ from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 
-from drills.record import Begin, Event, Fault, Output, Submit, only
+from drills.record import Begin, Event, Fault, Submit, only
 from drills.scenario import Action
 from drills.spread.notes import Note, Usage
 from drills.spread.steps import Step, What
@@ -41,7 +41,6 @@ class Request:
 
 def phases(events: list[Event], steps: list[Step]) -> dict[str, list[Request]]:
     submitted = {job: each.sent for each in only(Submit, events) for job in each.jobs}
-    seen = {each.job: each.at for each in reversed(only(Output, events)) if each.final}
     by_job: defaultdict[str, list[Step]] = defaultdict(list)
     for step in steps:
         if step.job in submitted:
@@ -61,7 +60,7 @@ def phases(events: list[Event], steps: list[Step]) -> dict[str, list[Request]]:
             found[f"Later saves{when}" if number else f"First saves{late}"].append(save)
         for fault, restore in _restores(own, faults):
             found[f"Restores after {fault.action} of {fault.cause}"].append(restore)
-        found["Results"] += _ends(own, seen.get(job, math.inf))
+        found["Results"] += _ends(own)
     return {name: each for name, each in sorted(found.items()) if each}
 
 
@@ -117,17 +116,17 @@ def _restores(own: list[Step], faults: dict[str, list[Fault]]) -> Iterator[tuple
             yield fault, next(_starts(own, fault.at))
 
 
-def _ends(own: list[Step], seen: float) -> Iterator[Request]:
+def _ends(own: list[Step]) -> Iterator[Request]:
     exits = [each for each in own if each.what is What.STOPPED and each.detail == "exited"]
-    if exits and seen < math.inf:
+    if exits:
         last = exits[-1]
         there = [each for each in own if each.host == last.host and each.at >= last.at]
         stages = (
             ("sending", _last(there, What.UPLOADED)),
             ("waiting for the ledger", _last(there, What.REMOVED)),
-            ("waiting for the follower", seen),
         )
-        yield Request(last.job, last.host, last.at, stages)
+        if all(until for _, until in stages):
+            yield Request(last.job, last.host, last.at, stages)
 
 
 def describe_phases(events: list[Event], steps: list[Step], notes: dict[str, list[Note]]) -> Iterator[str]:
