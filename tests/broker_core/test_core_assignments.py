@@ -126,3 +126,17 @@ def test_a_new_leader_waits_only_half_a_second_for_the_last_controller(pool):
     assert postings(pool)["north"][0] == before
     pool.wait(0.2)
     assert postings(pool)["north"][0] != before
+
+
+@pytest.mark.parametrize("shares", [True, False])
+def test_an_arrays_spec_is_assigned_once_to_a_controller_that_can_read_that(pool, shares):
+    pool.submit(array=2, name="first")
+    pool.submit(array=2, name="second")
+    assert len(pool.open("north", 4)) == 4
+    pool.restart()
+    pool.mail.clear()
+    pool.core.sites.connect("north-site", site.SiteHello("north:1", None, shares_specs=shares))
+    pool.flush()
+    [(_, assign)] = pool.take_mail(site.Assign)
+    assert sum(news.spec is not None for news in assign.jobs) == (2 if shares else 4)
+    assert [news.spec.name for news in assign.each_job()] == ["first", "first", "second", "second"]

@@ -6,6 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from tests.broker_core.harness import OFFER, Pool, refused
+from tidepool.broker.core.placement.dispatch import MOST_UNSEEN
 from tidepool.model import site_messages as site
 from tidepool.model.errors import Code
 from tidepool.model.fleet import HostState, Offer
@@ -252,3 +253,17 @@ def test_hosts_are_told_that_files_means_snapshots_and_old_ones_get_no_job_that_
 def test_what_a_host_lacked_before_its_upgrade_rules_no_job_out(pool):
     offer_everywhere(pool, set(), version="")
     assert pool.status(pool.submit()).state == "queued"
+
+
+@pytest.mark.parametrize(("jobs", "waits"), [(900, True), (1300, False)])
+def test_a_quick_campus_is_not_filled_while_a_slow_one_places_its_jobs(jobs, waits):
+    pool = Pool()
+    pool.checking, offer = False, replace(OFFER, slots=100, total=Resources(1000 * GIB, 5000 * GIB, 400))
+    for campus in ("north", "south"):
+        pool.report(campus, *(f"{campus}-{lab}{n}" for lab in "abc" for n in "12"), offer=offer)
+        pool.open(campus, 600)
+    pool.submit(array=jobs)
+    for _ in range(10):
+        pool.say("south", site.Load(600 - pool.seen["south"], pool.seen["south"], 0, {}))
+    assert pool.seen["north"] == MOST_UNSEEN
+    assert pool.seen["south"] < 200 if waits else pool.seen["south"] == 600

@@ -4,7 +4,7 @@ A handshake costs milliseconds of CPU, and diallers give up after a few seconds.
 crowd gets handshakes only for those who have already left. So the newest go first, those who have left cost
 nothing, and only a few start in each turn of the loop, which keeps established connections on time.
 
-A server with more pressing work lets the crowd in at a trickle. Controllers never queue: jobs wait for them.
+A server with more pressing work lets the crowd in at a trickle. The pool's own servers never queue.
 """
 
 import asyncio
@@ -18,13 +18,13 @@ from contextlib import suppress
 from typing import NoReturn, Protocol
 
 from tidepool.net import handover
-from tidepool.net.tls import SITE_MARK
+from tidepool.net.tls import SERVER_MARK
 
 MAX_WAITING = 4096
 _HANDSHAKES_A_TURN = 4
 _MOST_FIRST = 16  # a turn, since anyone can bear the mark
 _TRICKLE_SECONDS = 0.025  # between handshakes, which then take a tenth of a core
-_SITE = handover.as_listed(SITE_MARK)
+_SERVER = handover.as_listed(SERVER_MARK)
 _HANDSHAKE_SECONDS = 30.0
 _ACCEPT_AGAIN_SECONDS = 0.5
 
@@ -98,7 +98,7 @@ class Acceptor:
             await readable(self._entrance.fileno())
         try:
             for each in self._entrance.arrivals(MAX_WAITING):
-                is_first = len(first) < _MOST_FIRST and _SITE in handover.first_packet(each)
+                is_first = len(first) < _MOST_FIRST and _SERVER in handover.first_packet(each)
                 (first if is_first else self._waiting).append(each)
             while len(self._waiting) > MAX_WAITING:
                 self._waiting.popleft().close()

@@ -7,7 +7,7 @@ from pathlib import Path
 from msgspec import Struct
 
 VAULT_MARK = ("tidepool-vault", "http/1.1")
-SITE_MARK = ("tidepool-site", "http/1.1")
+SERVER_MARK = ("tidepool-server", "http/1.1")
 PEER_MARK = ("tidepool-peer",)
 _NO_CHECK_TIME = 0x200000  # OpenSSL's flag, which Python does not name
 

@@ -23,7 +23,7 @@ from tidepool.net.brokers import exchange
 from tidepool.net.http import client_session
 from tidepool.net.identity import Role, tls_name
 from tidepool.net.tls import (
-    SITE_MARK,
+    SERVER_MARK,
     client_context,
     peer_context,
     server_context,
@@ -69,8 +69,8 @@ class NodeTls:
                 "Restore credentials/ from a backup, or revoke the node and join under a new name.",
             ) from None
         self.client = client_context(self._files)
-        if folder.identity.role is Role.SITE:  # so that it need not queue at a broker
-            self.client.set_alpn_protocols(SITE_MARK)
+        if folder.identity.role is not Role.HOST:  # so that it need not queue at a broker
+            self.client.set_alpn_protocols(SERVER_MARK)
         self.client_of_vault = vault_context(self._files)
         self.client_of_peer = peer_context(self._files)
         self.server = server_context(self._files, members_only=folder.identity.role is not Role.BROKER)
