@@ -148,7 +148,7 @@ def _jobs(events: list[Event]) -> dict[str, _Job]:
                     job.started = min(job.started, event.view["started_at"])
             case record.Output(final=True):
                 job = jobs[event.job]
-                over = job.views[-1]["ended_at"] if job.views else None
+                over = job.views[-1].get("ended_at") if job.views else None
                 is_unfollowed = over is not None and event.sent > over + _UNFOLLOWED_SECONDS
                 job.ended = min(job.ended, over if over and is_unfollowed else event.at)
             case record.History():
