@@ -10,13 +10,15 @@ from collections.abc import Hashable, Sequence
 from concurrent.futures import Future
 from dataclasses import dataclass, field
 from itertools import count
+from math import inf
 from typing import Any
 
 from tidepool.client.session import Session
 
 BATCH_SECONDS = 2.0  # about what a job costs to start and end
 OVERRUN_SECONDS = 30.0
-MAX_BATCH_CALLS = 150  # a second of forks, whose cost a call that goes alone does not show
+FORK_SECONDS = 0.003  # which a call that goes alone does not show
+FEW_CALLS, LEAST_BATCHES = 150, 8  # a larger batch must leave work for other jobs
 MAX_BATCH_BYTES = 16 << 20  # of arguments and results, which a job holds in memory
 SPLIT_INTO = 8
 
@@ -30,7 +32,7 @@ class Call:
     session: Session | None = None  # with its inputs, if they are not the first
     number: int = field(default_factory=count().__next__)  # among all of this process
     future: Future[Any] = field(default_factory=Future)
-    largest_batch: int = MAX_BATCH_CALLS
+    largest_batch: float = inf
     _has_begun: bool = False
 
     def begin(self) -> bool:
@@ -52,7 +54,7 @@ class Backlog:
 
     def next_batch(self) -> list[Call]:
         batch: list[Call] = []
-        taken = 0.0
+        taken, most = 0.0, max(FEW_CALLS, len(self.calls) / LEAST_BATCHES)
         while self.calls:
             call = self.calls[0]
             if call.future.cancelled():
@@ -62,7 +64,7 @@ class Backlog:
             if batch:
                 if call.function != batch[-1].function:
                     taken += len(call.function) / MAX_BATCH_BYTES
-                is_full = taken > 1 or len(batch) >= min(call.largest_batch, batch[0].largest_batch)
+                is_full = taken > 1 or len(batch) >= min(most, call.largest_batch, batch[0].largest_batch)
                 if is_full or (call.kind, call.session) != (batch[0].kind, batch[0].session):
                     break
             batch.append(self.calls.popleft())

@@ -11,7 +11,7 @@ from pathlib import Path
 from statistics import fmean
 
 from tidepool.client.ahead import ahead
-from tidepool.client.executor.batching import OVERRUN_SECONDS, SPLIT_INTO, Backlog, Call
+from tidepool.client.executor.batching import FORK_SECONDS, OVERRUN_SECONDS, SPLIT_INTO, Backlog, Call
 from tidepool.client.executor.job.entry import OUTCOMES
 from tidepool.client.executor.job.parcel import Outcome
 from tidepool.client.executor.program import outcomes_in, result_of, write_program
@@ -200,7 +200,7 @@ class Dispatcher:
     def _settle(self, calls: list[Call], outcomes: list[Outcome]) -> None:
         if returned := [each for each in outcomes if not each.traceback]:  # an error may come early
             seconds, size = fmean(e.seconds for e in returned), fmean(len(e.pickled) for e in returned)
-            self._backlog.learn(calls[0].kind, seconds, size)
+            self._backlog.learn(calls[0].kind, seconds + FORK_SECONDS * (len(outcomes) == 1), size)
         with self._lock:
             self._backlog.take_back(calls[len(outcomes) :], len(outcomes))
         for call, outcome in zip(calls, outcomes, strict=False):

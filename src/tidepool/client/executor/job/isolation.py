@@ -8,7 +8,6 @@ import fcntl
 import gc
 import os
 import pickle
-import random
 import signal
 import stat
 import sys
@@ -59,7 +58,8 @@ class Isolation:
                 if is_kept:
                     self._kept.add(status.st_ino)
         self._stamps = self._look()
-        self._results = tempfile.TemporaryFile()  # noqa: SIM115
+        self._file = tempfile.TemporaryFile()  # noqa: SIM115
+        self._results, self._hooks = self._file.fileno(), _drop_pythons_hooks()
         time.sleep(_TICK_SECONDS)  # so that any later change has a later stamp
         gc.freeze()  # or a collection in a fork would copy every page
         return True
@@ -67,14 +67,15 @@ class Isolation:
     def run(self, work: Callable[[], Result]) -> Result:
         """A crash raises, which fails the batch. That is then split."""
         _flush()
-        numbers = random.getstate()  # which a fork seeds afresh
-        start = self._results.seek(0, os.SEEK_END)
+        start = os.lseek(self._results, 0, os.SEEK_END)
         if not (child := os.fork()):
             try:
                 os.setpgid(0, 0)
-                random.setstate(numbers)
-                pickle.dump(work(), self._results)
-                self._results.flush()
+                for hooks, all_of_them in self._hooks:
+                    hooks[:] = all_of_them
+                rest = pickle.dumps(work())
+                while rest:
+                    rest = rest[os.write(self._results, rest) :]
                 _flush()
             finally:
                 os._exit(0)
@@ -82,8 +83,8 @@ class Isolation:
         with suppress(OSError):
             os.killpg(child, signal.SIGKILL)  # the workers that it has left
         os.waitpid(child, 0)
-        self._results.seek(start)
-        result: Result = pickle.load(self._results)
+        size = os.lseek(self._results, 0, os.SEEK_END) - start
+        result: Result = pickle.loads(os.pread(self._results, size, start))
         return result
 
     def undo(self) -> bool:
@@ -114,6 +115,26 @@ class Isolation:
         if stat.S_ISDIR(status.st_mode) or status.st_ino in self._kept:
             return status.st_mode, status.st_ino
         return status.st_mode, status.st_ino, status.st_size, status.st_ctime_ns
+
+
+def _drop_pythons_hooks() -> list[tuple[list[object], list[object]]]:
+    """Of a fork. They mend threads, of which there are none, seed `random` afresh, and double its cost.
+
+    Returns the interpreter's lists of hooks, each with what it held.
+    """
+
+    def mark() -> None:
+        pass
+
+    def is_pythons(hook: object) -> bool:
+        module = getattr(hook, "__module__", None) or type(getattr(hook, "__self__", None)).__module__
+        return module in ("threading", "_thread", "logging", "random")
+
+    os.register_at_fork(before=mark, after_in_parent=mark, after_in_child=mark)
+    found = [(each, each[:-1]) for each in gc.get_referrers(mark) if type(each) is list]
+    for hooks, before in found:
+        hooks[:] = (hook for hook in before if not is_pythons(hook))
+    return found
 
 
 def _path_of(descriptor: int) -> Path:

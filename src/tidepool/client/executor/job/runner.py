@@ -18,7 +18,7 @@ from typing import Any, NamedTuple
 
 import cloudpickle
 
-from . import generators, lacking
+from . import generators, lacking, purity
 from .entry import FOR_WORKERS
 from .graph import Graph
 from .importing import Importer
@@ -28,6 +28,7 @@ from .parcel import Outcome, Parcel
 from .unpickling import Unpickler, loads, loads_optional, main
 
 _CALL = "TIDEPOOL_CALL"  # which of the archive's calls a spawned worker belongs to
+_ATOMS = (type(None), bool, int, float, str, bytes)
 _TRACKED = cloudpickle.cloudpickle._DYNAMIC_CLASS_TRACKER_BY_ID
 
 
@@ -45,6 +46,7 @@ class _Process:
         self.importer = Importer(parcel.imports, self.seeded)
         self._own = parcel.imports.sources
         self._graph: Graph | None = None
+        self._is_pure = False
         # A worker that `multiprocessing` spawns runs the module that this names.
         vars(main).update(__name__="__main__", __spec__=ModuleSpec(FOR_WORKERS, None))
 
@@ -54,15 +56,20 @@ class _Process:
         self._function, settings, self._initializer, _ = self._load(parcel.function)
         apply_settings(settings)
         self._generators = generators.of_libraries(self._own)
+        self._is_pure = not self._initializer and purity.is_pure(self._function)
 
-    def prepare(self, call: _Call) -> Callable[[], object]:
+    def is_harmless(self, call: _Call) -> bool:
+        return self._is_pure and purity.is_plain_data(call.arguments)
+
+    def prepare(self, call: _Call, may_draw: bool = True) -> Callable[[], object]:
         if self._graph is None:
             self.set_up(loads(call.parcel))
         args, kwargs = self._load(call.arguments)
         if self._initializer:
             self._initializer()
         self.seeded.forget()
-        generators.begin_streams(self._generators, call.number)
+        if may_draw:
+            generators.begin_streams(self._generators, call.number)
         return partial(self._function, *args, **kwargs)
 
     def _load(self, pickled: bytes) -> Any:
@@ -88,12 +95,15 @@ def run(sent: list[tuple[bytes, bytes, int]]) -> list[Outcome]:
     served = {key for key, each in parcels.items() if process.importer.serves(each.imports)}
     calls = list(takewhile(lambda call: call.parcel in served, calls))
     if len(calls) == 1 or not isolation.begin():
-        return [_make(process, 0, calls[0])]
+        return [Outcome(*_make(process, 0, calls[0]))]
     outcomes = []
     for index, call in enumerate(calls):
         began = time.monotonic()
-        outcome, is_clean = isolation.run(partial(_make, process, index, call)), isolation.undo()
-        outcomes.append(outcome._replace(seconds=time.monotonic() - began))
+        is_harmless = process.is_harmless(call)
+        make = partial(_make, process, index, call, may_draw=not is_harmless)
+        pickled, text, _, drawn = make() if is_harmless else isolation.run(make)
+        is_clean = is_harmless or isolation.undo()
+        outcomes.append(Outcome(pickled, text, time.monotonic() - began, drawn))
         if not is_clean:
             break
     return outcomes
@@ -114,11 +124,13 @@ def apply_settings(settings: list[tuple[str, str, bytes]]) -> None:
             exec(statement, {"it": import_module(module), "value": loads(value)})
 
 
-def _make(process: _Process, index: int, call: _Call) -> Outcome:
+def _make(
+    process: _Process, index: int, call: _Call, may_draw: bool = True
+) -> tuple[bytes, str, float, dict[bytes, str]]:
     os.environ[_CALL] = str(index)
     began, callers = time.monotonic(), list[type]()
     try:
-        function = process.prepare(call)
+        function = process.prepare(call, may_draw)
         callers += _TRACKED.values()
         result = function()
         if lacking.fatal_uses:
@@ -126,7 +138,7 @@ def _make(process: _Process, index: int, call: _Call) -> Outcome:
         pickled, text = _pickled(result, callers), ""
     except BaseException as error:
         pickled, text = _failure(error, callers)
-    return Outcome(pickled, text, time.monotonic() - began, process.seeded.drawn())
+    return pickled, text, time.monotonic() - began, process.seeded.drawn()
 
 
 def _failure(error: BaseException, callers: list[type]) -> tuple[bytes, str]:
@@ -140,6 +152,10 @@ def _failure(error: BaseException, callers: list[type]) -> tuple[bytes, str]:
 
 def _pickled(outcome: object, callers: list[type]) -> bytes:
     """A class of the caller's may go back bare, since she keeps her own methods."""
+    if type(outcome) in _ATOMS:  # each page that a fork touches costs it a fault
+        return pickle.dumps(outcome)
+    with suppress(Exception):
+        return bytes(cloudpickle.dumps(outcome))  # whole if it can be, as she may have dropped a local class
 
     class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         def reducer_override(self, value: object) -> Any:
@@ -147,11 +163,8 @@ def _pickled(outcome: object, callers: list[type]) -> bytes:
             is_callers = isinstance(reduced, tuple) and any(value is each for each in callers)
             return reduced[:2] if is_callers else reduced
 
-    try:
-        return bytes(cloudpickle.dumps(outcome))  # whole if it can be, as she may have dropped a local class
-    except Exception:
-        Pickler(file := io.BytesIO()).dump(outcome)
-        return file.getvalue()
+    Pickler(file := io.BytesIO()).dump(outcome)
+    return file.getvalue()
 
 
 def _by_value_if_needed(_: object, value: object) -> object:
