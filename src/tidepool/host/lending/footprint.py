@@ -37,9 +37,10 @@ def use_one_heap() -> None:
     _libc.mallopt(_M_TRIM_THRESHOLD, 4 * _OWN_MAPPING_BYTES)
 
 
-async def keep_trimmed(is_busy: Callable[[], bool]) -> None:
+async def keep_trimmed(is_busy: Callable[[], bool], always_used: set[Mapping]) -> None:
+    """`always_used` are the `library_mappings` from before the agent's first job, be it a test."""
+    gc.collect()  # or the start's garbage would stay for ever, with all the memory of its test job
     gc.freeze()  # so that a collection need not visit all that was imported
-    always_used = await asyncio.to_thread(library_mappings)
     unused, idle_turns, turns_since, kept = set[Mapping](), 0, 0, 0
     while True:
         await asyncio.sleep(TRIM_EVERY_SECONDS)
@@ -52,7 +53,11 @@ async def keep_trimmed(is_busy: Callable[[], bool]) -> None:
         if idle_turns == 1:
             unused = await asyncio.to_thread(library_mappings) - always_used
         elif idle_turns == 2:  # only what is listed twice, as a library that is being loaded still moves
-            await asyncio.to_thread(page_out, unused & await asyncio.to_thread(library_mappings))
+            mapped = await asyncio.to_thread(library_mappings)
+            await asyncio.to_thread(page_out, unused & mapped)
+            await asyncio.to_thread(
+                _unmap_pages, always_used & mapped
+            )  # they stay in the page cache
 
 
 def _own_bytes() -> int:
@@ -66,10 +71,14 @@ def library_mappings() -> set[Mapping]:
     return {Mapping(int(start, 16), int(end, 16), library) for start, end, library in found}
 
 
-def page_out(mappings: set[Mapping]) -> None:
-    """A library cannot be unloaded, but its code can leave memory until it is next run."""
+def _unmap_pages(mappings: set[Mapping]) -> None:
     for start, end, _ in mappings:
         _libc.madvise(ctypes.c_void_p(start), ctypes.c_size_t(end - start), mmap.MADV_DONTNEED)
+
+
+def page_out(mappings: set[Mapping]) -> None:
+    """A library cannot be unloaded, but its code can leave memory until it is next run."""
+    _unmap_pages(mappings)
     for library in {mapping.library for mapping in mappings}:
         with suppress(OSError), open(library, "rb") as file:  # an upgrade may have removed it
             os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)  # which spares what others map
