@@ -159,7 +159,7 @@ def _unpack_through(
     """Parts wait in that hidden folder until they are used. A broken download leaves it for the next."""
 
     def keep(digest: Digest) -> int:
-        spool.put(digest, blob := download(digest))
+        spool.put_unsynced(digest, blob := download(digest))
         return len(blob)
 
     if spool.path.is_symlink():
@@ -169,7 +169,7 @@ def _unpack_through(
     try:
         unpacking.require_room(freed=sum(part.size for part in parts) - sum(lacking.values()))
         move_parts(keep, lacking, total, progress)
-        unpacking.run(spool.get, on_used_up=spool.remove)
+        unpacking.run(spool.unverified, on_used_up=spool.remove)
     except OSError as error:
         if error.errno in (errno.ENOSPC, errno.EDQUOT):
             shutil.rmtree(spool.path, ignore_errors=True)

@@ -145,16 +145,20 @@ class BlobFolder:
         """A damaged blob is set aside and reported as not found, so that it is fetched again."""
         file = self._file(digest)
         try:
-            with file.open("rb") as reader:
-                blob = reader.read(min(os.fstat(reader.fileno()).st_size, MAX_BLOB_BYTES + 1))
-            decode(digest, blob)
-        except FileNotFoundError:
-            raise TidepoolError(Code.NOT_FOUND, f"The blob {digest[:12]} is not here.") from None
+            decode(digest, blob := self.unverified(digest))
         except DamagedBlob:
             with suppress(FileNotFoundError):
                 file.replace(file.with_suffix(DAMAGED_SUFFIX))
             raise TidepoolError(Code.NOT_FOUND, f"The blob {digest[:12]} was damaged here.") from None
         return blob
+
+    def unverified(self, digest: Digest) -> bytes:
+        """For a reader that decodes it, and so verifies it."""
+        try:
+            with self._file(digest).open("rb") as reader:
+                return reader.read(min(os.fstat(reader.fileno()).st_size, MAX_BLOB_BYTES + 1))
+        except FileNotFoundError:
+            raise TidepoolError(Code.NOT_FOUND, f"The blob {digest[:12]} is not here.") from None
 
     def header(self, digest: Digest) -> bytes:
         """Just the verified header. Otherwise as `get`."""
@@ -175,6 +179,7 @@ class BlobFolder:
         decode(digest, blob)
         durable.make_directory(self.path)
         temporary = self.path / f"{durable.TEMPORARY_PREFIX}{os.getpid()}-{threading.get_ident()}"
+        temporary.touch(0o600)
         temporary.write_bytes(blob)
         temporary.replace(self._file(digest))
 

@@ -55,9 +55,7 @@ async def keep_trimmed(is_busy: Callable[[], bool], always_used: set[Mapping]) -
         elif idle_turns == 2:  # only what is listed twice, as a library that is being loaded still moves
             mapped = await asyncio.to_thread(library_mappings)
             await asyncio.to_thread(page_out, unused & mapped)
-            await asyncio.to_thread(
-                _unmap_pages, always_used & mapped
-            )  # they stay in the page cache
+            await asyncio.to_thread(_unmap_pages, always_used & mapped)  # they stay in the page cache
 
 
 def _own_bytes() -> int:

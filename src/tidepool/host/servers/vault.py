@@ -207,7 +207,7 @@ class Download:
             blob = await self._line.request(
                 "GET", f"/vault/jobs/{self._job}/inputs/{digest}?{query}&rate={self._rate}"
             )
-            await asyncio.to_thread(self.folder.put, digest, blob)
+            await asyncio.to_thread(self.folder.put_unsynced, digest, blob)
         self._received += len(blob)
 
     async def small_results(self, batch: list[JobId]) -> list[JobId]:
@@ -250,7 +250,7 @@ def _whole(packed: Packed) -> bytes:
 
 def _kept(folder: BlobFolder, digest: Digest, blob: bytes) -> bool:
     with suppress(DamagedBlob):
-        folder.put(digest, blob)
+        folder.put_unsynced(digest, blob)
         return True
     return False
 
