@@ -48,9 +48,10 @@ The reaper could have done that itself, but those in stored snapshots have neith
 | Loss | Measured |
 |---|---|
 | Small saves | For a job with 128 MiB of changing scratch memory, a delta of 254 bytes became 84 to 123 MB. Those of `training` grew from 0.05 to 0.37 MB, and those of `heat` not at all. |
+| Quick restores | For a program that writes all its state, [a restore took 1.1 to 2.0 times as long](snapshots-against-files.md), and a pause 0.2 to 1.0 times, before this release's tuning. |
 | Saves where snapshots are declined | A job with a System V semaphore stayed at its last checkpoint of files, number 14, while its neighbours reached 20. `status` says why, and names `"exit"`. |
 | State that is written only when due | `fetch --checkpoint` lacks it, and warns. |
-| Other CPU classes, hosts with no engine, and `io_uring` | Not measured. They need `"exit"`, as does a save at exit 85 that must resume anywhere. |
+| Other CPU classes, hosts with no engine, and `io_uring` | A program that had used `io_uring` as a job of files now finds that it has none. The others were not measured. All need `"exit"`, as does a save at exit 85 that must resume anywhere. |
 
 The way out of each is to exit with 85 when a save is due. Such a job pays for a new start at each save, and keeps the ten wrong answers that it has outside the pool.
 
