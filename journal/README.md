@@ -30,6 +30,7 @@ These are records of their time. [The manual](../README.md#the-manual) describes
 | | [relays](relays.md), [slow-peers](slow-peers.md) | NAT and firewalls; slow holders and dead connections |
 | | [failover](failover.md) | Where the five seconds after a machine's death go |
 | | [failover-at-scale](failover-at-scale.md) | The same with 32,000 jobs: each step's CPU, and the rush that a new controller caused |
+| | [where-the-time-goes](where-the-time-goes.md) | 20,000 real jobs behind NAT through seven faults: each phase beside its limit, and what it waited for |
 | | [client](client.md), [web-page](web-page.md) | The API, the commands and the page |
 | | [steering](steering.md) | Priorities, edits, memory and disk that grow, and messages |
 | | [read-only-data](read-only-data.md) | Large inputs that are in no checkpoint |

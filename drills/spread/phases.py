@@ -50,23 +50,18 @@ def phases(events: list[Event], steps: list[Step]) -> dict[str, list[Request]]:
         for node in fault.nodes if fault.begins and fault.action in _ENDING else ():
             faults[node].append(fault)
     (begin,), disturbed = only(Begin, events), windows(events)
-    sentinels = {job for each in only(Submit, events) if each.kind == begin.sentinels for job in each.jobs}
+    kinds = {job: each.kind for each in only(Submit, events) for job in each.jobs}
     found: defaultdict[str, list[Request]] = defaultdict(list)
     for job, own in by_job.items():
-        late = _during(Span(submitted[job], submitted[job]), disturbed)
+        late = next((f" of {name}" for name in disturbed if name.startswith(f"{kinds[job]} at ")), "")
         found[f"Start{late}"] += itertools.islice(_starts(own, submitted[job]), 1)
-        for number, save in enumerate(() if job in sentinels else _saves(own)):
-            when = _during(Span(save.began, save.ended), disturbed)
+        for number, save in enumerate(() if kinds[job] == begin.sentinels else _saves(own)):
+            when = " during faults" * any(map(Span(save.began, save.began).overlaps, disturbed.values()))
             found[f"Later saves{when}" if number else f"First saves{late}"].append(save)
         for fault, restore in _restores(own, faults):
             found[f"Restores after {fault.action} of {fault.cause}"].append(restore)
         found["Results"] += _ends(own)
     return {name: each for name, each in sorted(found.items()) if each}
-
-
-def _during(span: Span, disturbed: dict[str, Span]) -> str:
-    names = [name for name, window in disturbed.items() if window.overlaps(span)]
-    return f" in {names[-1]}" if names else ""
 
 
 def _last(steps: Iterable[Step], what: What, otherwise: float = 0.0) -> float:
