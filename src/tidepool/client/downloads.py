@@ -3,8 +3,11 @@
 import errno
 import os
 import shutil
+import threading
 from collections.abc import Callable, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
+from functools import partial
 from io import BytesIO
 from pathlib import Path
 
@@ -168,11 +171,50 @@ def _unpack_through(
     lacking = {part.digest: part.size for part in parts if not spool.holds_intact(part.digest)}
     try:
         unpacking.require_room(freed=sum(part.size for part in parts) - sum(lacking.values()))
-        move_parts(keep, lacking, total, progress)
-        unpacking.run(spool.unverified, on_used_up=spool.remove)
+        if unpacking.has_room(freed=-2 * sum(lacking.values())):  # for the parts too, and to spare
+            _unpack_meanwhile(
+                spool, unpacking, keep, lacking, partial(move_parts, total=total, progress=progress)
+            )
+        else:
+            move_parts(keep, lacking, total, progress)
+            unpacking.run(spool.unverified, on_used_up=spool.remove)
     except OSError as error:
         if error.errno in (errno.ENOSPC, errno.EDQUOT):
             shutil.rmtree(spool.path, ignore_errors=True)
         raise
     if spool.path.exists():
         shutil.rmtree(spool.path)
+
+
+def _unpack_meanwhile(
+    spool: BlobFolder,
+    unpacking: Unpacking,
+    keep: Callable[[Digest], int],
+    lacking: dict[Digest, int],
+    move: Callable[[Callable[[Digest], int], dict[Digest, int]], None],
+) -> None:
+    """Every part stays to the end, or a broken download would lose all that it had of a large file."""
+    arrived, is_broken = {digest: threading.Event() for digest in lacking}, threading.Event()
+
+    def source(digest: Digest) -> bytes:
+        if digest in arrived:
+            arrived[digest].wait()
+        if is_broken.is_set():
+            raise TidepoolError(Code.UNAVAILABLE, "The download was broken off.")
+        return spool.unverified(digest)
+
+    def keep_and_tell(digest: Digest) -> int:
+        if unpacked.done():
+            unpacked.result()
+        size = keep(digest)
+        arrived[digest].set()
+        return size
+
+    with ThreadPoolExecutor(1) as thread:
+        unpacked = thread.submit(unpacking.run, source)
+        try:
+            move(keep_and_tell, lacking)
+            unpacked.result()
+        finally:
+            for each in (is_broken, *arrived.values()):
+                each.set()

@@ -92,10 +92,13 @@ class Unpacking:
             each.inode: each.path for each in items if each.inode and each.path in self._in_place
         }
 
-    def require_room(self, freed: int = 0) -> None:
+    def has_room(self, freed: int = 0) -> bool:
         sizes = {each.inode or each.path: each.entry.data_bytes for each in self.wanted}
         needed = sum(size for inode, size in sizes.items() if inode not in self._first_names)
-        if needed > shutil.disk_usage(self._root).free + freed:
+        return needed <= shutil.disk_usage(self._root).free + freed
+
+    def require_room(self, freed: int = 0) -> None:
+        if not self.has_room(freed):
             raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC), str(self._root))
 
     def run(self, source: BlobSource, on_used_up: Callable[[Digest], None] | None = None) -> None:
