@@ -40,8 +40,8 @@ class Costs(Struct, frozen=True, forbid_unknown_fields=True):
     read_back_per_gb: float = 0.18
 
     # More for real programs' pages. Noise is sent as it is.
-    survey_per_gb: float = 0.1  # of the whole state, after each capture's pause
-    pack_per_gb: float = 4.0  # on the runner, which also unpacks and compares
+    survey_per_gb: float = 0.7  # of the whole state, after each capture's pause
+    pack_per_gb: float = 3.0  # on the runner, which also unpacks and compares
     frames_per_gb: float = 0.7  # of the pages, on each host that receives
     unpack_per_gb: float = 1.0  # and hash, in a restore or on a host that a holder serves from its store
 
