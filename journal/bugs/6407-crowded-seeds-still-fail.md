@@ -90,3 +90,6 @@ Such a holder is now replaced as soon as the capture's size is known, and the se
 
 Crowded seed 5172 of `--restricted` now shows that cause. The restore needs 188 MiB with its copy, and another job's copy leaves 148. It may start beside copies when it is at most 34 MiB short, and here it is 40. A new job that needs 128 takes the slot.
 Closing the host to new jobs was not tried: the pool does not know when the copy can leave, so the slot might stand idle for good. The seed is an expected failure in `tests/chaos/test_snapshot_faults.py`. It used to cover the smaller shortfall, which has a scripted test in `tests/site/test_site_futile_work.py`.
+
+The bound of 34 MiB was half of what the restore's checkpoint leaves of its `disk`. A restore may now give up all of that, and the seed passes. If its files then grow, it goes back to its checkpoint once, and afterwards waits for all its disk.
+A new job can still overtake one whose files would not fit at all. Only an idle slot could prevent that.

@@ -1,6 +1,6 @@
 # 8302: first saves that were never completed kept every job from the last host
 
-State: fixed, unless their runner is only silent.
+State: fixed.
 
 **Found by** seed 146010611 of the fault simulation, with `--networks --snapshots --streams --crowd --ill-timed`.
 
@@ -10,8 +10,9 @@ State: fixed, unless their runner is only silent.
 
 **Cost.** Such a job no longer goes before other users' new jobs.
 
-**Left.** A silent runner may still have the work, so its job waits until that host returns or is revoked, or another has room. No fix was built for that.
+**A silent runner** may still have the work, so its job first waited until that host returned. It now also goes back, once it has waited a minute and as long again as that work took.
+Any host with room would have taken it over sooner. Using up the capture's number would have spared the epoch, but outlives only earlier drafts, so the copy would have stayed.
 
 **Not shown on a real pool.** In two local pools with a nearly full host, the job started again without the fix too.
 
-**Test.** `test_a_first_save_that_was_never_completed_does_not_keep_its_job_from_the_last_host` in `tests/site/test_site_futile_work.py`, with an expected failure for a silent runner.
+**Test.** `test_a_first_save_that_was_never_completed_does_not_keep_its_job_from_the_last_host` in `tests/site/test_site_futile_work.py`, for both kinds of runner.

@@ -98,7 +98,6 @@ def test_a_job_that_has_failed_on_every_host_goes_back_to_where_it_failed_least(
     assert not result.promise, result.how
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="6407: the new job needs less disk")
 def test_a_restore_that_a_copy_leaves_far_short_of_disk_goes_before_a_new_job():
     result = run_seed(5172, crowd=True, restricted=True)
     assert not result.promise, result.how

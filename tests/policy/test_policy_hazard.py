@@ -4,6 +4,7 @@ from math import sqrt
 
 import pytest
 
+from tidepool.model.fleet import HostState
 from tidepool.policy.reliability import Reliability
 from tidepool.policy.tuning import Tuning
 
@@ -49,3 +50,26 @@ def test_steady_losses_are_learnt(hourly):
         reliability.left(host, now, its_own_doing=True)
         reliability.arrived(host, now)
     assert reliability.hazard("host0", now) * HOUR == pytest.approx(hourly, rel=0.15)
+
+
+def share_that_sets_back(state, away, *, kept_its_work=True, takes_snapshots=True):
+    reliability, hosts = pool_of(200)
+    for loss in range(1000):
+        now, host = loss * 300.0, hosts[loss % len(hosts)]
+        reliability.left(host, now, its_own_doing=True, state=state)
+        if state is HostState.RECLAIMED:
+            reliability.reclaim_ended(kept_its_work=kept_its_work)
+        reliability.arrived(host, now + away)
+    now += away
+    return reliability.setbacks(host, now, takes_snapshots=takes_snapshots) / reliability.hazard(host, now)
+
+
+def test_a_pause_sets_no_job_back_and_a_long_silence_does():
+    assert share_that_sets_back(HostState.SILENT, 40) < 0.5
+    assert share_that_sets_back(HostState.SILENT, 200) == share_that_sets_back(HostState.AWAY, 40) == 1
+
+
+def test_a_reclaim_sets_back_only_the_jobs_that_it_does_not_save():
+    assert share_that_sets_back(HostState.RECLAIMED, 200) < 0.5
+    assert share_that_sets_back(HostState.RECLAIMED, 200, kept_its_work=False) == 1
+    assert share_that_sets_back(HostState.RECLAIMED, 200, takes_snapshots=False) == 1

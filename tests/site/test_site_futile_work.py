@@ -136,10 +136,7 @@ def test_shares_hold_where_disk_runs_out_first():
     assert running.count("bob") > 3 * running.count("ada")
 
 
-ONLY_SILENT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="8302: the runner may yet return")
-
-
-@pytest.mark.parametrize("is_revoked", [True, pytest.param(False, marks=ONLY_SILENT)])
+@pytest.mark.parametrize("is_revoked", [True, False])
 def test_a_first_save_that_was_never_completed_does_not_keep_its_job_from_the_last_host(is_revoked):
     small = Desktop("small", "north", "north-b", spare_disk=80 * MIB)
     store = Desktop("store", "north", "north-c", architecture="none")

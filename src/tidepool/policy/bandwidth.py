@@ -34,7 +34,6 @@ class Priority(IntEnum):
 
 
 MOST_PREEMPTIONS = 3  # by one flow in a few seconds, since floors and relays could take in a circle for ever
-ALL_FLOORS_SHARE = 0.5  # of a link, at most, while a job stands still for it
 OUTGROWN = 1.25  # times the budget by which a fixed rate was given
 
 Band: TypeAlias = tuple[int, int]  # lower goes first
@@ -313,9 +312,12 @@ class LinkScheduler:
                 self._set_rate(victim, victim.rate - rate)
                 self._wait_at(victim, link)
                 self._preemptions[flow] = preemptions + 1
+            if link.spare < gain:  # a victim that fell to a trickle on an earlier link has left its band here
+                gain, bottleneck = int(link.spare), link
         flow.top = thinnest
-        self._set_rate(flow, flow.rate + gain)
-        self._wait_at(flow, None if flow.is_fixed else bottleneck)
+        if gain > 0:
+            self._set_rate(flow, flow.rate + gain)
+        self._wait_at(flow, None if flow.is_fixed and flow.rate else bottleneck)
 
     def _least_seconds(self, flow: Flow, queue: float) -> float:
         """A grant lies unused while the hosts connect, sync and report. In a queue, slow ones waste less."""
@@ -328,7 +330,7 @@ class LinkScheduler:
         share, traffic = self._tuning.floor_share, self._traffic.get(link, _IDLE)
         if flow.priority is Priority.RESTORE or traffic.restoring:
             bands = 1 + sum(rate > 0 and band != flow.rank[0] for band, rate in traffic.bands.items())
-            share = min(share, ALL_FLOORS_SHARE / bands)
+            share = min(share, self._tuning.all_floors_share / bands)
         return int(link.budget * share)
 
     def _victims(self, link: Link, flow: Flow, wanted: int, floor: int) -> list[tuple[Flow, int]]:

@@ -23,6 +23,10 @@ class Tuning(Struct, frozen=True, forbid_unknown_fields=True):
     send_seconds_a_gigabyte: float = 0.8  # to hash a delta and send it
     take_seconds_a_gigabyte: float = 0.8  # to receive it
     keep_seconds_a_gigabyte: float = 0.5  # to write it, read it back and pass it on
+    # More for pages that pack, by their size before that: on the runner, and on each host that receives
+    pack_seconds_a_gigabyte: float = 3.5
+    unpack_seconds_a_gigabyte: float = 0.7
+    survey_seconds_a_gigabyte: float = 0.7  # of the whole state, at each capture
     wear_seconds_a_gigabyte: float = 0.2  # of a job's time, that it is worth to spare an owner's disk
     # Past that price of a write, in jobs' seconds, no whole copy is made that a save does not need.
     dear_seconds_a_gigabyte: float = 3.0
@@ -52,6 +56,8 @@ class Tuning(Struct, frozen=True, forbid_unknown_fields=True):
     restart_seconds: float = (
         600.0  # an agent that was stopped and is back within this long was only restarted
     )
+    pause_seconds: float = 90.0  # a host that is heard again within this long has kept its jobs
+    least_reclaim_exposure: float = 0.1  # the share of reclaims that lose the work of a snapshot's job
 
     # The link scheduler. A transfer's band is its bytes over its weight; a save's weight is 1.
     restore_weight: float = 256.0
@@ -61,6 +67,7 @@ class Tuning(Struct, frozen=True, forbid_unknown_fields=True):
     shortest_first_seconds: float = 600.0  # a first save gives way to its band's smaller ones this long
     least_band_bytes: int = 16 << 10
     floor_share: float = 0.1  # of a link, for each band; a rate rises by half of that or not at all
+    all_floors_share: float = 0.25  # at most, while a job stands still for it
     spare_share: float = 0.5  # of a link, at most, for all that nothing waits for
     least_fixed_share: float = 0.2  # of its path, to start a transfer whose rate cannot rise later
     trickle_rate: int = 8 << 10  # what one keeps that makes way, so that neither end thinks it stalled
@@ -91,11 +98,12 @@ class Tuning(Struct, frozen=True, forbid_unknown_fields=True):
     eviction_loss_seconds: float = 100.0  # a host that would drop other jobs' drafts
     remote_loss_seconds: float = 400.0  # another campus
     closing_loss_seconds: float = 800.0  # a lab that is about to close
-    erased_seconds_a_gigabyte: float = 1500.0  # that the job asks for, in a lab that it must leave at a boot
+    erased_seconds_a_gigabyte: float = 600.0  # that the job asks for, in a lab that it must leave at a boot
     erased_copy_seconds: float = 300.0  # such a lab, for a copy
     write_back_loss_seconds: float = 1000.0  # a host without the memory for a directory that changes fast
     last_core_loss_seconds: float = 450.0  # a host with no core to spare, whose jobs pay for its agent's CPU
-    class_share: float = 0.6  # of a lab's hosts, that a class takes
+    class_share: float = 0.75  # of a lab's hosts, that a class takes
+    closing_worth: float = 0.5  # of the room in a lab that closes, for the jobs that a class displaces
     class_loss_seconds: float = 4000.0  # for each hour that a job may wait for them to come back
     stranding_loss_seconds: float = 1200.0  # a host whose snapshots no other lab could resume
     failure_loss_seconds: float = 2000.0  # a place like those where the job has failed

@@ -77,6 +77,7 @@ class Lab:
         self.slots = 0  # of its ready hosts
         self.free_slots = 0
         self.memory = self.free_memory = 0
+        self.cores = self.free_cores = 0
         self.closes = inf  # on the controller's clock
         self.power: str | None = None
         self.is_erased = False  # at each boot
@@ -133,7 +134,7 @@ class Host:
         self.holder_of: dict[JobId, LabName | None] = {}  # the jobs that it is to hold, and where each runs
         self.missed_aborts: list[Abort] = []  # while it was out of touch
         self.counted_platform: Platform | None = None  # under which `Fleet.platforms` has it
-        self.counted = (0, 0, 0, 0)  # its part of its lab's slots, free slots, memory and free memory
+        self.counted = (0, 0, 0, 0, 0, 0)  # its part of its lab's slots, memory and cores: lent, and free
 
     @property
     def is_known_gone(self) -> bool:
@@ -348,7 +349,11 @@ class Fleet:
         free_memory = max(host.unbooked.free.memory, 0) if ready else 0
         lab.memory += memory - host.counted[2]
         lab.free_memory += free_memory - host.counted[3]
-        host.counted = (slots, free, memory, free_memory)
+        cores = host.offer.total.cores if ready and host.offer else 0
+        free_cores = max(host.unbooked.free.cores, 0) if ready else 0
+        lab.cores += cores - host.counted[4]
+        lab.free_cores += free_cores - host.counted[5]
+        host.counted = (slots, free, memory, free_memory, cores, free_cores)
         self._count_platform(host)
         if free:
             lab.free[host] = None

@@ -117,6 +117,8 @@ class Membership:
         fresh_end = instance and instance.ending and not (before and before.ending)
         if fresh_end and instance and instance.ending and instance.ending.outcome.cause is Cause.HOST_FAULT:
             state.health.host_admitted_fault(host, instance.ending.outcome.detail)
+        if fresh_end and instance and host.state is HostState.RECLAIMED and not host.is_leaving:
+            self._pacer.reclaim_ended(state.jobs.get(holding.job), instance)
         return True
 
     def forget_holding(self, host: Host, job: JobId) -> None:
@@ -205,7 +207,7 @@ class Membership:
         if new.in_touch != host.in_touch:
             self._count(host, new.in_touch)
         if new.is_lent != host.state.is_lent:
-            self._pacer.lending_changed(host, new.is_lent, was_stopped=code == HostReason.SHUTTING_DOWN)
+            self._pacer.lending_changed(host, new, was_stopped=code == HostReason.SHUTTING_DOWN)
         host.cut_off_since = min(host.cut_off_since, state.clock.now) if is_cut_off else inf
         host.state, host.reason, host.reason_code = new, reason, code
         state.host_changed(host)

@@ -51,7 +51,8 @@ class Crowding:
         def loss(need: int, room: Callable[[Lab], tuple[int, int]]) -> float:
             """A large job that waits leaves room for several others, and keeps them from it otherwise."""
             staying = [room(each)[0] for each in alike if each.closes == inf]
-            free = sum(staying) - sum(lent - unused for lent, unused in map(room, alike)) - need
+            closing = tuning.closing_worth * sum(room(each)[0] for each in alike if each.closes < inf)
+            free = sum(staying) + closing - sum(lent - unused for lent, unused in map(room, alike)) - need
             usual = sum(lent - unused for lent, unused in map(room, fleet.home_labs)) / jobs
             return (
                 _hours_to_wait([tuning.class_share * each for each in staying], free) * need / (usual or need)
@@ -59,7 +60,8 @@ class Crowding:
 
         by_memory = loss(needs.memory, lambda each: (each.memory, each.free_memory))
         by_slots = loss(1, lambda each: (each.slots, each.free_slots))
-        return tuning.class_loss_seconds * max(by_memory, by_slots)
+        by_cores = loss(needs.cores, lambda each: (each.cores, each.free_cores))
+        return tuning.class_loss_seconds * max(by_memory, by_slots, by_cores)
 
     def of_host(self, job: Job, host: Host) -> float:
         """Spread evenly, small jobs would leave no host on which a large one could be restored."""

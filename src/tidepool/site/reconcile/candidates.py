@@ -63,23 +63,34 @@ class Candidates:
         self, job: Job, draft: Capture, patience: float, no_better: Callable[[Host], bool]
     ) -> bool:
         """As `begin`. Best is a host that has the draft, and next one that needs only its changes."""
-        state, saved, lost = self._state, job.record.checkpoint, self._state.runner_of(job)
+        if host := self._pick_for_draft(job, draft, patience, no_better):
+            self._book(job, host, self._based(job, draft))
+        return host is not None
+
+    def _based(self, job: Job, draft: Capture) -> list[Host]:
+        state, saved = self._state, job.record.checkpoint
+        return [*keepers_of(state, job, draft), *(state.holders(job, saved) if saved else ())]
+
+    def _pick_for_draft(
+        self, job: Job, draft: Capture, patience: float, no_better: Callable[[Host], bool]
+    ) -> Host | None:
+        state, proposal = self._state, draft.proposal
         keepers = keepers_of(state, job, draft)
 
         def is_unfit(host: Host) -> bool:
-            if job.only_lends(host, draft.proposal.checkpoint) or not host.knows_lines or no_better(host):
+            if job.only_lends(host, proposal.checkpoint) or not host.knows_lines or no_better(host):
                 return True
             # A host that is kept for it afar was chosen for the saved checkpoint's platform.
             return not (job.could_run_on(host) and could_be_saved_from(state, job, host))
 
         at_hand = [host for host in keepers if job.has_slot_on(host) and not is_unfit(host)]
-        host = self._pick(job, at_hand, 0.0, lambda each: each not in at_hand) if at_hand else None
-        based = [*keepers, *(state.holders(job, saved) if saved else ())]
-        if host := host or self._pick(
-            job, based or [*filter(None, [lost])], patience, is_unfit, may_share=True
-        ):
-            self._book(job, host, based)
-        return host is not None
+        if at_hand and (host := self._pick(job, at_hand, 0.0, lambda each: each not in at_hand)):
+            return host
+        # The saved checkpoint spares its holders little if most of the state has changed since.
+        near = keepers if 2 * proposal.delta_size > proposal.size else self._based(job, draft)
+        return self._pick(
+            job, near or state.sources(job, proposal.checkpoint), patience, is_unfit, may_share=True
+        )
 
     def book_move_target(
         self, job: Job, holders: list[Host], patience: float, no_better: Callable[[Host], bool]
@@ -192,8 +203,12 @@ class Candidates:
     def _begin_beside_copies(
         self, job: Job, holders: list[Host], no_better: Callable[[Host], bool] | None
     ) -> bool:
-        """Copies that have nowhere to go may take part of its `disk`, as few jobs use all of theirs."""
+        """Copies that have nowhere to go may take part of its `disk`, as few jobs use all of theirs.
+
+        A restore gives up all that its checkpoint leaves, or a new job would take the slot (rule 13).
+        """
         state, run = self._state, job.run
+        spare = (job.record.needs.disk - job.stored_size) // (1 if job.is_restore else 2)
         for host, since in () if run.needs_all_its_disk else run.clearing.items():
             wanted, room = room_beside_copy(job, host, holders), host.room_for(job.id)
             needed = wanted.disk if host in holders else disk_to_restore(job, host, holders)
@@ -203,7 +218,7 @@ class Candidates:
                 and job.could_run_on(host)
                 and job.instance_on(host) is None
                 and state.clock.reached(since + state.tuning.stay_seconds)
-                and 0 < 2 * short <= job.record.needs.disk - job.stored_size
+                and 0 < short <= spare
                 and room.fits(replace(wanted, disk=0))
                 and can_fetch(job, host, holders, short)
                 and host.takes_more
@@ -317,7 +332,11 @@ class Candidates:
     def _sooner_in_another_lab(self, job: Job, holders: list[Host]) -> Host | None:
         self._fetching.setdefault(job)
         labs = {lab for lab in self._state.fleet.home_labs if lab.free and self._is_sooner_in(job, lab)}
-        return self._pick(job, holders, 0.0, lambda host: host.lab not in labs) if labs else None
+        if not labs:
+            return None
+        if draft := job.run.from_draft:
+            return self._pick_for_draft(job, draft, 0.0, lambda host: host.lab not in labs)
+        return self._pick(job, holders, 0.0, lambda host: host.lab not in labs, may_share=True)
 
     def _another_may_run(self, job: Job, failed: InstanceReport) -> bool:
         placement, runner = job.record.runner, self._state.runner_of(job)
@@ -377,6 +396,9 @@ class Candidates:
         if is_late or (shipment and shipment.crawl_seconds > job.work_in(draft)):
             job.run.failed_trials += 1
             self.abandon(job)
+        elif sooner := self._sooner_in_another_lab(job, []):
+            self.abandon(job)
+            self._book(job, sooner, self._based(job, draft))
         elif not self._gap.bring_origin(job, draft, host):
             self._pass_over(job, host)
 

@@ -156,7 +156,7 @@ class Restoring:
             state.note(job, JobState.QUEUED, *reasons.making_room(state))
         elif not job.is_restore and state.clock.reached(since + stay):
             state.change(job, HandBack())
-        elif is_dead and self._is_in_the_way(job) and state.clock.reached(since + tuning.stay_seconds):
+        elif self._is_in_the_way(job) and state.clock.reached(since + self._patience(job, is_dead=is_dead)):
             state.change(job, HandBack())  # which closes its epoch, and so lets that copy go (rule 5)
         elif job.is_restore or has_failed:
             state.note(job, _shown(job), *reasons.why_no_slot(job, state))
@@ -167,6 +167,12 @@ class Restoring:
             return False
         hosts = self._state.present.get(job.id, ())
         return any(host.cleared_for and host.holdings[job.id].copies for host in hosts)
+
+    def _patience(self, job: Job, *, is_dead: bool) -> float:
+        """A silent runner may still have the work, and is awaited as long as that would take again."""
+        lost = self._state.runner_of(job)
+        work = lost.since - job.unsaved_since if lost and not is_dead else 0.0
+        return self._state.tuning.stay_seconds + max(work, 0.0)
 
     def _strand(self, job: Job, checkpoint: Checkpoint, lost: Host | None) -> None:
         state = self._state
