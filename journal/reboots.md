@@ -33,7 +33,7 @@ A reboot took every draft at once, since drafts are in memory. A stopping agent 
 | Trials from drafts, and erased hosts' jobs work on while they wait | 0.84 | 0.53 | 0.41 |
 | A job avoids erased labs, at 600 s for each GB that it asks for | 0.70 | 0.35 | |
 | So do copies | 0.64 | 0.32 | |
-| The same at 2,000 s. It is now 1,500. | 0.58 | 0.23 | |
+| The same at 2,000 s. It is [now 600](pacing-by-setbacks.md). | 0.58 | 0.23 | |
 | The greeting waits only for the parked copies | 0.51 | 0.25 | **0.33** |
 | No sharing of hosts at all, as a bound on the next | 0.43 | 0.16 | |
 
