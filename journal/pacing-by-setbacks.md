@@ -1,6 +1,6 @@
 # What is left of the teaching week's lost time
 
-**The pool saved as if every departure cost a job its work, and most no longer do.** Mending that took 0.2 points off the week's class hours, and 0.25 off the mixed target pool.
+**The pool saved as if every departure cost a job its work, and most no longer do.** Mending that took two fifths off what saving costs jobs in CPU and pauses.
 Room, the largest part, is near the least that the twin's CPU classes allow. All figures are simulated.
 
 ## The measure first
@@ -36,12 +36,12 @@ On the abrupt target pool the worst lose a draft with its runner, or had none fo
 | **The hazard counts only setbacks** | Pauses and reclaims were nine tenths of it in the week. A reclaim now counts as often as recent jobs left no last capture, and at least a tenth. The forecast of writes still counts every loss. |
 | **Plans price packing** | A draft was taken to cost its runner 0.8 s a GB on the wire. It costs about 8. |
 | **A CPU class's room is counted in cores** too, with half of the labs that close | Slots hid a third of the load. A class is taken to empty 75% of a lab, not 60. |
-| **An erased lab costs 600 s a GB,** not 1,500 | That weight had been tuned on the reboot alone. It filled one class to 85% and the other to 55, and a class's room cannot be changed later. |
+| **An erased lab costs 600 s a GB,** not 1,500 | That weight had been tuned on the reboot alone. It filled one class of the largest campus to 80%, and a job can never change class. |
 | **A queued restore of a draft changes labs,** as one of a saved checkpoint did | Jobs waited 35 minutes for a thin link while other labs had room. A holder whose copy is mostly stale no longer counts as near. |
 | **Other transfers keep a quarter of a link** while a restore needs it, not half | A draft that waits loses a few percent of what a restore does |
 
 Each was taken out in turn from a build that had all, with the erased weight at 300 and a class at 90%. The week's rows are ten weekdays from 8:00, on seeds 701 to 711, cut short at 64 to 76 hours in all.
-The target pool's are ten afternoon hours on seeds 701 and 702, as the sum of their parts. **Like runs differ by 0.3 points,** through a few large jobs, so the last column is the firmer evidence.
+The target pool's are ten afternoon hours on seeds 701 and 702, as the sum of their parts, without hosts' pauses. **Like runs differ by 0.3 points,** through a few large jobs, so the last column is the firmer evidence.
 
 | Lost, % | Class hours | The 2.5 h of the reboot | Abrupt | Mixed | The part that it changes |
 |---|--:|--:|--:|--:|---|
@@ -63,7 +63,7 @@ The target pool's are ten afternoon hours on seeds 701 and 702, as the sum of th
 | Drafts go to labs that could resume them | Likewise. Without it, 2.13 and 0.94. |
 | A host's last core costs 1,500 s, not 450 | CPU stayed at 0.22 |
 | A job's weight on its lab's link counts a third as much | 2.35 and 0.86, as without |
-| Drafts that overflow to the disk, as often as a quarter of the budget allows | 2.69 against 2.39, abrupt |
+| Drafts that overflow to the disk, as often as a quarter of the budget allows | 2.69 against 2.40, abrupt |
 | Saves at least every 2.3 hours, not 5 | Over one evening their age fell from 51 minutes (p99: 3.9 hours) to 44 (2.3), which meets that target. Writes rose from 79 to 91 GB a day, past the owners' budget of 86. |
 
 **Young saves and 60 GB a day exclude each other here** (calculated). A host has 4.25 jobs of 0.6 GB packed, and each job changes hosts three times a day. That is written three times: on the new runner and on two holders.
@@ -77,5 +77,5 @@ With first saves, parking and lost holders, 45 GB a day are spent before any ord
 ## Wrong guesses
 
 - That avoiding erased labs cost nothing. It had been checked on two hours of one seed.
-- That room was a matter of balance. A quarter of it was. The rest needs [a common class](common-cpu-class.md), or jobs of several cores to give way at the bell, which would move the loss and not lessen it.
+- That room was a matter of balance. About a sixth of it was. The rest needs [a common class](common-cpu-class.md), or jobs of several cores to give way at the bell, which would move the loss and not lessen it.
 - That pauses should leave the forecast of writes too. Saves then took 103 GB a day on the abrupt pool, since a pause does start trials and replace holders.
