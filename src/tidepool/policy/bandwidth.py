@@ -34,6 +34,7 @@ class Priority(IntEnum):
 
 
 MOST_PREEMPTIONS = 3  # by one flow in a few seconds, since floors and relays could take in a circle for ever
+ALL_FLOORS_SHARE = 0.5  # of a link, at most, while a job stands still for it
 OUTGROWN = 1.25  # times the budget by which a fixed rate was given
 
 Band: TypeAlias = tuple[int, int]  # lower goes first
@@ -330,7 +331,7 @@ class LinkScheduler:
         share, traffic = self._tuning.floor_share, self._traffic.get(link, _IDLE)
         if flow.priority is Priority.RESTORE or traffic.restoring:
             bands = 1 + sum(rate > 0 and band != flow.rank[0] for band, rate in traffic.bands.items())
-            share = min(share, self._tuning.all_floors_share / bands)
+            share = min(share, ALL_FLOORS_SHARE / bands)
         return int(link.budget * share)
 
     def _victims(self, link: Link, flow: Flow, wanted: int, floor: int) -> list[tuple[Flow, int]]:

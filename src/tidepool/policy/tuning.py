@@ -67,7 +67,6 @@ class Tuning(Struct, frozen=True, forbid_unknown_fields=True):
     shortest_first_seconds: float = 600.0  # a first save gives way to its band's smaller ones this long
     least_band_bytes: int = 16 << 10
     floor_share: float = 0.1  # of a link, for each band; a rate rises by half of that or not at all
-    all_floors_share: float = 0.25  # at most, while a job stands still for it
     spare_share: float = 0.5  # of a link, at most, for all that nothing waits for
     least_fixed_share: float = 0.2  # of its path, to start a transfer whose rate cannot rise later
     trickle_rate: int = 8 << 10  # what one keeps that makes way, so that neither end thinks it stalled
