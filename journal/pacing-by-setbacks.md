@@ -38,9 +38,8 @@ On the abrupt target pool the worst lose a draft with its runner, or had none fo
 | **A CPU class's room is counted in cores** too, with half of the labs that close | Slots hid a third of the load. A class is taken to empty 75% of a lab, not 60. |
 | **An erased lab costs 600 s a GB,** not 1,500 | That weight had been tuned on the reboot alone. It filled one class of the largest campus to 80%, and a job can never change class. |
 | **A queued restore of a draft changes labs,** as one of a saved checkpoint did | Jobs waited 35 minutes for a thin link while other labs had room. A holder whose copy is mostly stale no longer counts as near. |
-| **Other transfers keep a quarter of a link** while a restore needs it, not half | A draft that waits loses a few percent of what a restore does |
 
-Each was taken out in turn from a build that had all, with the erased weight at 300 and a class at 90%. The week's rows are ten weekdays from 8:00, on seeds 701 to 711, cut short at 64 to 76 hours in all.
+Each was taken out in turn from a build that had all, with the erased weight at 300, a class at 90%, and five options of the next table. The week's rows are ten weekdays from 8:00, on seeds 701 to 711, cut short at 64 to 76 hours in all.
 The target pool's are ten afternoon hours on seeds 701 and 702, as the sum of their parts, without hosts' pauses. **Like runs differ by 0.3 points,** through a few large jobs, so the last column is the firmer evidence.
 
 | Lost, % | Class hours | The 2.5 h of the reboot | Abrupt | Mixed | The part that it changes |
@@ -49,7 +48,7 @@ The target pool's are ten afternoon hours on seeds 701 and 702, as the sum of th
 | All | 3.65 | 4.22 | 2.35 | 0.88 | |
 | Without the first two | 3.49 | 4.80 | 2.28 | 1.15 | CPU and pauses: 0.46 against 0.28 in class hours, and 0.59 against 0.36 when mixed. Overflow: 12 GB a day against 7. |
 | Without the next two | 3.89 | 3.88 | 2.46 | 0.95 | Room: 1.93 against 1.69 |
-| Without the last two | 3.30 | 4.96 | 2.25 | 1.19 | Restoring and links: 3.27 against 2.90 at the reboot, 0.56 against 0.41 when mixed, and nothing in class hours |
+| Without the last, and the two options for links | 3.30 | 4.96 | 2.25 | 1.19 | Restoring and links: 3.27 against 2.90 at the reboot, 0.56 against 0.41 when mixed, and nothing in class hours |
 | All, with erased labs at 800 | 3.35 | 4.09 | | | Room: 1.55 |
 
 ## Tried, and not kept
@@ -58,7 +57,7 @@ The target pool's are ten afternoon hours on seeds 701 and 702, as the sum of th
 |---|---|
 | Sharing cores after any loss | 3.65 in class hours, as without, and 5.81 against 4.22 at the reboot. A wait becomes a slowdown of the same size. |
 | A last capture with no host to go to waits behind other restores | It was in the build above. Work redone rose from 0.40 to 0.44 or more in every run that had it, as such captures ran out of time. |
-| Restores weighted 4,096, not 256 | Also in that build. A tiny save then waits behind them, and a crowded seed of the fault simulation failed. |
+| Restores weighted 4,096, not 256, and other transfers keep a quarter of their link, not half | Also in that build, so the last change's gain is not known by itself. A tiny save then waits behind them, and a first save waited over 130 s in crowded seed 36004126. |
 | No memory kept for a guest's captures, if it has no slot | Likewise. Keeping it gave 1.87 against 2.35 when abrupt, and 0.89 against 0.88 when mixed. |
 | Drafts go to labs that could resume them | Likewise. Without it, 2.13 and 0.94. |
 | A host's last core costs 1,500 s, not 450 | CPU stayed at 0.22 |
@@ -72,7 +71,7 @@ With first saves, parking and lost holders, 45 GB a day are spent before any ord
 ## Found on the way
 
 - **The link scheduler could pass a budget by 8 KB/s.** A victim that fell to a trickle on one link left its band on the next, which then had less to give. Two seeds of its property test showed that once the floors changed.
-- **Last saves could chase each other.** Each made the next delta smaller, and so its time later. One job was saved five times in a minute before a restart. They are now 15 s apart at least.
+- **Last saves could chase each other.** Each made the next delta smaller, and so its time later. One job was saved five times in a minute before a restart. They are now 15 s apart at least, unless the job has grown.
 
 ## Wrong guesses
 

@@ -93,3 +93,5 @@ Closing the host to new jobs was not tried: the pool does not know when the copy
 
 The bound of 34 MiB was half of what the restore's checkpoint leaves of its `disk`. A restore may now give up all of that, and the seed passes. If its files then grow, it goes back to its checkpoint once, and afterwards waits for all its disk.
 A new job can still overtake one whose files would not fit at all. Only an idle slot could prevent that.
+
+98002603 passes since [restores may change labs and hazards count setbacks](../pacing-by-setbacks.md), probably only as its course has changed. 146021559 fails before and after, and is the expected failure now.
