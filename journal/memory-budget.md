@@ -64,6 +64,20 @@ A first capture has no head start, so on those hosts its pause was 5 to 21 s, on
 - *A `MemoryError` stopped the agent, with all its jobs.* In a capture it now costs that save, and elsewhere in an instance's work that instance.
 - *Reserved addresses are not free everywhere.* With `ulimit -v` or strict overcommit, a runner could not reserve the machine's size, and lost every job. It now holds 128 MiB there, and the rest overflows.
 
+## Packing once
+What overflows is packed in the pause. It was then unpacked, packed again and unpacked once more to be sent. A pack that is wanted whole now goes as it lies in the file, and is unpacked once, to be compared with its fingerprints.
+CPU s for each GB that is sent from the file, in three runs at a load of 33:
+
+| | Before | After | On the wire: before; after |
+|---|--:|--:|---|
+| 0.29 GB of libraries | 4.1 to 5.5 | 1.0 to 1.4 | 0.423; 0.431 |
+| 0.42 GB of random floats | 1.2 | 0.3 to 0.4 | 0.835; 0.836 |
+
+The file's packs have 16 pages and not 32, which costs up to 2% on the wire. Pages that leave borrowed memory still go to the file unpacked.
+
+## After a first capture
+A runner kept all of that memory until its second capture, in case the job changed everything. It now keeps only as much as the job's files took. Just before the second, it reads 256 pages of the running job, and prepares memory for the share of them that has changed.
+
 ## Also
 - A job that had to start on the disk moves into memory at a save, once its host has the room and it has run for ten minutes.
 - `status` left out what saving costs such a job most. It now adds the time for which the job's threads waited for a core, as far as the agent's own CPU explains it.

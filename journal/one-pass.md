@@ -48,6 +48,8 @@ So the pass is about 1.4 times a plain read. Against [the whole roofline](save-r
 After these runs, checking blocks against their fingerprints as they are named and sent added two more hashes of the changed blocks.
 
 ## Tracking writes, against scanning
+This is about files. A process's private memory [is tracked](pause-by-shape.md#pages-that-nobody-wrote).
+
 `python -m experiments.tracking_writes` write-protects a mapping with userfaultfd, and asks `PAGEMAP_SCAN` what was written. CPU ms for 2,000 MiB, on a quiet VM:
 
 | Changed MiB | The job's faults | Asking | Reading those pages | In all | Scanning |

@@ -1,6 +1,7 @@
 # A pause should follow what changed, and not the job's shape
 
 Real, on four cores of an AMD EPYC VM whose load was 30 to 95, so single runs differ by a factor of two. Steps were timed in one process that drove a sandbox and a tracker, mostly as `nobody`.
+The second pass, from [*Step by step*](#step-by-step) on, has later figures and overtakes some of what comes before it.
 Nothing here needs root or is quicker with it. "Bench" is `drills.bench.real_programs`, as root.
 
 | Seconds | Before | After | Roofline | Target |
@@ -75,3 +76,111 @@ The job no longer stands still for the disk, but the disk's work and the save's 
 ## Wrong guesses
 - *The fingerprints are the forked workers' whole cost.* With none left, CRIU's reading of `smaps` alone would have taken 2 to 5 s.
 - *The benchmark's file stayed warm because the agent maps it.* Its directory was in `/dev/shm`.
+
+## Step by step
+Real, on four cores of the same VM at a load of 32 to 40. One process drove a sandbox and a tracker with timers around each step, and the job was `drills/bench/real_programs/jobs/shape.c`.
+cb38c910 and 32dae828 took turns, three runs each. Cells are medians of the third snapshot, in ms, as *before → after*.
+
+| Step | Plain | Scattered | 64 workers | 400 processes | The least, by estimate from profiles |
+|---|--:|--:|--:|--:|---|
+| Stopping the processes | 3 → 2 | 3 → 2 | 44 → 32 | 256 → 189 | 0.1 a process: one wake-up, and ten calls |
+| Process 1's guards | 5 → 3 | 5 → 3 | 71 → 48 | 362 → 263 | 0.2 a process: the kernel's time for the 20 files that they read in `/proc` |
+| CRIU's pass | 42 → 56 | 63 → 67 | 791 → 780 | 718 → 718 | `smaps`, 15 to 45 for each 1.5 GB in each process, over four cores; 0.6 a process that runs in the process itself |
+| Process 1's records | 5 → 2 | 4 → 3 | 25 → 10 | 86 → 48 | None, beside CRIU |
+| Finding the pages | 5 → 8 | 26 → 113 | 152 → 133 | 125 → 45 | 3 for each 1.5 GB in each process, over four cores |
+| Copying the image, and the folder | 0 | 0 | 12 → 5 | 46 → 54 | 0.01 for each of five files a process |
+| Reading the pages | 132 → 28 | 232 → 97 | 205 → 69 | 66 → 75 | 0.07 for each MB that may have changed, on four cores |
+| **The pause, by the job's clock** | 215 → 111 | 338 → 303 | 1,340 → 1,206 | 1,765 → 1,439 | About 25, 30, 400 and 450 |
+| Letting the last process go, after that | 0 | 0 | 23 → 16 | 136 → 110 | 0.05 a process |
+| The agent's CPU in all that | 520 → 70 | 900 → 270 | 1,120 → 460 | 990 → 1,010 | |
+
+| Seconds, over all runs | Plain | Scattered | 64 workers | 400 processes |
+|---|--:|--:|--:|--:|
+| Later snapshots: before | 0.21 to 0.27 | 0.33 to 0.42 | 1.1 to 2.3 | 1.6 to 1.8 |
+| After | 0.09 to 0.13 | 0.24 to 0.35 | 0.9 to 1.3 | 1.2 to 1.5 |
+| Target | 0.25 | 0.5 | 1.5 | **1** |
+| The first: before | 0.29 to 0.37 | 0.41 to 0.45 | 7.8 to 8.5 | 1.9 to 2.1 |
+| After | 0.34 to 0.43 | 0.47 to 0.57 | 2.1, 3.3 and 6.5 | 1.4 to 1.6 |
+
+Other runs at a load of 45 to 48, with tests on the same cores, paused the workers for up to 2.9 s and the scattered job for 0.9.
+
+## Pages that nobody wrote
+A process's private memory has one way in, so the marks that serve forked workers are exact for any of its pages. A block whose pages all still have theirs keeps its fingerprints, and is not read.
+That alone is the gain in the row *Reading the pages*. A save of the plain shape on a pool went from 1.1 CPU s to 0.8.
+
+| Choice | Why |
+|---|---|
+| Mark a block only once a capture has found it unchanged | A write to a marked page is a fault, which [costs the job 0.3 s a GB](one-pass.md#tracking-writes-against-scanning). A job that changes everything would pay that at each save, for nothing. |
+| But mark all at an instance's first capture | The second is then short too. It adds about 70 ms to the first, and that 0.3 s a GB once. |
+| Only in mappings that can have no huge pages | A write splits a marked huge page, and marks keep the kernel from joining small ones. We judged that this could cost a job more than all its pauses, and did not measure it. So numpy's large arrays gain nothing, nor does any job where huge pages are on for all, as on Debian. |
+| Clear a mapping's marks when it is registered | Before Linux 6.13, as we read its history, `mremap` leaves marks that no write takes off. We had no such kernel to try. |
+| A capture believes marks only back to the last one that was sealed | Pages that workers share are marked at every dump, sealed or not. |
+
+`tests/snapshot/test_unwritten_pages.py` changes memory in fourteen ways, and compares each capture's root with that of one which reads everything. With the last rule removed it still passed, until it was given a write, a fork and a dump with no capture, in that order.
+
+Our first version kept its own list of marked pages, and met it with the kernel's. For scattered pages that was three operations on 366,000 spans, and took all of the gain. Even now most of it goes to finding pages.
+The job can feel the same two things as with workers. Because a registered mapping is not joined with a new neighbour, an `mremap` across both fails where it might have worked. The C library's `realloc` copies in that case.
+
+## New workers
+Their first snapshot compared 92 GB in its pause. Now, above 16 GB, the pages are only marked, the job runs on while they are compared, and a second dump keeps whatever is still marked. So a pause of 8 s becomes one of 2 to 6.5, and then one of about the usual length.
+The comparison's 26 CPU s remain. What is left of the first pause is three walks of each worker's page tables: `smaps`, `pagemap` and the marks.
+
+Two more costs were found on the way.
+- *The kernel walked a large mapping twice.* It prints `smaps` into one page, and does again the entry that overran it, which is about one in four. Reads of 2 KiB never overrun. In the unlucky place, 1.5 GB took 76 ms with reads of 4 KiB and 43 to 49 with those.
+- *Holding the job to its memory limit cost as much as a snapshot,* every 10 s or sooner, and in the pause too, since sharing out common pages is the same walk. There is now no count in a pause's first 5 s. A dear count is repeated only within 0.2% of a core, or once faults and growth could have added an eighth or reached the limit. Neither was timed by itself.
+  Meanwhile the job's use had read 94 GB, the sum before sharing out. A first capture could prepare that much memory, up to all that was spare.
+
+## What stands in the way of 400 processes
+| Each change, by its step | Without | With |
+|---|--:|--:|
+| One reading of each CPU's clock for all sleepers, no timer slack, and CRIU's own filters counted once | 256 | 189 |
+| Guards read each file once and parse only what they ask for, and what CRIU cannot disturb is recorded beside its pass | 448 | 311 |
+| A small process's pages are found while CRIU dumps the next | 125 | 45 |
+| No hardware breakpoint, no search of all tracees, no `map_files` for memory without a file, and `statx` for a mount's id: CPU of CRIU and the processes, with the first row, one profile each | 1,330 | 1,130 |
+
+The last made CRIU's pass no shorter in the paired runs, where process 1 and the agent now work beside it.
+That pass is half of the pause: about 400 calls for each process, with seven system calls made through `ptrace` and eight requests, and no kind of call takes over a sixth. A tracee answers only the thread that traces it, and CRIU keeps its state in globals, so sharing the pass among cores means rewriting it.
+With that pass as it is, everything else would have to fit in 0.28 s, and takes 0.72.
+
+## Other shapes
+Before this pass, at a load of 25 to 32, with two snapshots each. None fell off a cliff.
+
+| Shape | Pause, s | Mostly |
+|---|--:|---|
+| 900 threads, waiting; sleeping | 0.8 to 1.0; 1.0 to 1.1 | Stopping them, CRIU, and letting them go |
+| 60,000 mappings | 1.5 | CRIU |
+| 3,000 shared mappings; 5,000 mapped files | 1.4; 0.7 | One request to the agent for each; the guards |
+| 10,000 open files; 2,000 pipes; 2,000 socket pairs | 1.4 to 1.5; 0.5; 0.6 to 0.8 | The guards |
+| 100,000 small files | 0.7 to 1.0 | Reading them, and asking for their extended attributes |
+| 20,000 pages over 16 TB; over 200 GB of shared memory | 0.4; 0.4 to 0.6 | Finding them |
+| 1.4 GB of shared memory in 16 processes | 0.7 | `smaps`, and reading it once |
+
+## Cold files must still be read
+We looked again for a way to leave them unread, since it is enough that nothing rotten is ever saved or used. Facts can show that a file was neither read nor written. But when the job does touch it, one of these must happen.
+
+| Option | Against it |
+|---|---|
+| Check it before the job's first touch | Only a lease can hold a touch up without root. None is granted while the job has the file open for writing, as the benchmark's has, and one makes an `open` with `O_NONBLOCK` fail, as in `touch` and `truncate`. |
+| Check it after a read, and at the job's end | That works, and was not built, as it is no use without the next. |
+| Check it after a write | A page that differs is the job's doing or rot, and nothing says which. The page cache cannot: the job may have read the rot and written it back. |
+| Then go back to the last checkpoint | Every file that rests for an interval and is then overwritten, such as a database or a growing HDF5 file, would cost a healthy job that interval. Reading 6 GB costs about 3 CPU s. |
+| Check it less often | That is a weaker promise. |
+
+On btrfs, which checks what it reads, a file could go unread. That was not built.
+
+So the check stays, after the pause, and now reads past the page cache wherever a stretch of 8 MiB is cold. It used to fill the cache with 6 GB at each save, which the agent then mapped.
+In one run of the benchmark, of three saves, the pause was 0.16 to 0.21 s and a save took 4.2 to 5.3 CPU s, against 5.0 to 10.3 before. The agent's peak was still 7.1 times the job's memory. We put that down to the first saves, which hold all 8 GB and map the file while it is still warm.
+
+## Size
+`drills.bench.real_programs plain large largest`, one run each at a load of 37 to 41. Each restored job found every word right.
+
+| GB | 1.52 | 7.99 | 16.0 |
+|---|--:|--:|--:|
+| CPU s on three hosts until it was first saved whole | 11.7 | 54.5 | 131, with one more save |
+| The longest pause until then, s | 0.48 | 1.65 | 3.08 |
+| A later save: CPU s | 0.77 to 0.84 | 2.8 to 3.0 | 5.0 |
+| Its pause, s | 0.15 to 0.18 | 0.44 to 0.46 | 0.69 to 1.01 |
+| The agent's peak, over the job's memory | 1.10 | 1.04 | 1.03 |
+| A killed host to computing again, s | 0.72 | 4.2 | 8.0 |
+
+Time and memory grow as the job does. After the first saves, the agents of the two large jobs peaked at 0.05 and 0.03 times their memory.

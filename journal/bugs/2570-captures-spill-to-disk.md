@@ -2,7 +2,7 @@
 
 State: open.
 
-**Cause.** Changed pages must be somewhere between the end of the pause and their arrival at a peer. A host holds 128 MiB for each job, and beyond that only lent memory that no job uses. The rest is [packed](../packed-frames.md) into an unnamed file.
+**Cause.** Changed pages must be somewhere between the end of the pause and their arrival at a peer. A host holds 128 MiB for each job, and beyond that only lent memory that no job uses. The rest is [packed](../packed-frames.md) into an unnamed file, and [sent from there as it is](../memory-budget.md#packing-once).
 
 **What has helped.** [A runner frees a draft](../drafts-on-the-peer.md) once its peer has it, and a snapshot waits for the memory of one that is being sent. So a host needs room for its largest delta, and no longer for the sum.
 

@@ -128,7 +128,8 @@ class WriteWatch:
         new = mappings[~meet(mappings, known)]
         for start, stop in (new * PAGE).tolist():
             fcntl.ioctl(self._watches[name], _REGISTER, struct.pack("4Q", start, stop - start, _WRITES, 0))
-        self._protect(name, outside(new, overwritten), False)
+        if self.since:
+            self._protect(name, outside(new, overwritten), False)
         self._registered[name] = union([known, new])
         return common(pages, mappings)
 
