@@ -17,6 +17,7 @@ from drills.host_image.machines import Desktop, Emulated, computer, erase, secur
 from drills.package.life import until
 from drills.package.machine import HOSTNAME, Machine
 from drills.package.pool import ADDRESS, Pool
+from tidepool.image.build import OWN_FILES
 
 # Its state is in its memory alone, unless it is asked to save and exit.
 CHAIN = """
@@ -296,6 +297,38 @@ def hidden(campus: Campus) -> None:
     say("Purged, it left nothing on the disk or in the kernel.")
 
 
+def unit(campus: Campus) -> None:
+    """The script for Linux desktops under its unit and a real logind, with a stand-in for QEMU."""
+    native, folder = campus.native("native"), "/var/lib/tidepool-guest"
+    native.sh(f"apt-get purge -y tidepool && mkdir {folder} && touch {folder}/host.qcow2")
+    note = f"echo $(id -nu) $word >{folder}/host.qcow2"
+    guest = f"#!/bin/sh\nwhile read -r word; do {note}; echo jobs 1; [ $word != off ] || exit; done\n"
+    for path, text in {
+        f"{folder}/lend": (OWN_FILES / "desktop/lend").read_text(),
+        "/etc/systemd/system/tidepool-lend.service": (
+            OWN_FILES / "desktop/tidepool-lend.service"
+        ).read_text(),
+        "/usr/bin/qemu-system-x86_64": guest,
+    }.items():
+        native.sh(f"cat >{path} <<'END'\n{text}END\nchmod 755 {path}")
+
+    def hears(word: str) -> None:
+        until(lambda: native.sh(f"cat {folder}/host.qcow2") == f"tidepool-guest {word}")
+
+    native.sh("systemctl enable --now tidepool-lend")
+    hears("idle")
+    until(lambda: "Tidepool" in native.sh("systemd-inhibit --list"))
+    session = "-p PAMName=login -E XDG_SESSION_TYPE=x11 -E XDG_SESSION_CLASS=user"
+    native.sh(f"useradd ada && systemd-run {session} --uid ada sleep 1000")
+    hears("busy")
+    until(lambda: "Tidepool" not in native.sh("systemd-inhibit --list"))
+    native.sh("cp /bin/sleep /tmp/i3lock && systemd-run --uid ada /tmp/i3lock 1000")
+    hears("idle")
+    native.sh("systemctl stop tidepool-lend")
+    hears("off")
+    say("Its guest was not root's, and heard of a login, of a locker, and of the unit's end.")
+
+
 class Scene(NamedTuple):
     play: Callable[[Campus], None]
     needs: tuple[str, ...]  # to be built
@@ -306,6 +339,7 @@ SCENES = {
     "erased": Scene(erased, ("netboot",)),
     "owner": Scene(owner, ("qcow2",)),
     "hidden": Scene(hidden, ("native-trixie",)),
+    "unit": Scene(unit, ("native",)),
     "upgrade": Scene(upgrade, ("netboot", "netboot-trixie", "container")),
     "strangers": Scene(strangers, ("vhdx", "netboot")),
 }

@@ -77,6 +77,7 @@ def build_host_image(
         else:
             _make_disk(parts, disk)
             run(["qemu-img", "convert", "-f", "raw", "-O", kind, parts / "disk", f"host.{kind}"], image)
+            (image / f"host.{kind}").chmod(0o600)  # for its token
             for name in _FOR_DESKTOPS[kind]:
                 shutil.copy(OWN_FILES / "desktop" / name, image)
         put_token(image, wanted, "")
