@@ -44,6 +44,7 @@ MOST_SECONDS = 1200
 def build(suite: str, folder: Path, package: Path | None = None) -> None:
     if (folder / "disk").exists():
         return
+    folder.mkdir(exist_ok=True)
     if not (root := folder / "root").exists():
         run("mmdebstrap", f"--include={','.join(PACKAGES)}", suite, root)
     for name, text in FILES.items():
