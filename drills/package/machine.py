@@ -14,7 +14,7 @@ from drills.desktop.__main__ import TCG, run
 # No compiler, no pip, and nothing that only the package needs but bubblewrap, which GNOME brings.
 PACKAGES = (
     *("linux-image-amd64", "systemd-sysv", "udev", "dbus", "polkitd", "libpam-systemd", "apparmor"),
-    *("iproute2", "procps", "python3", "bubblewrap", "apparmor-profiles"),
+    *("iproute2", "procps", "python3", "bubblewrap"),
 )
 HOSTNAME = "lab-pc"
 CPU = "SandyBridge,check=off"  # on the "max" of QEMU 7.2 without AVX2, apt meets an illegal instruction
@@ -46,7 +46,8 @@ def build(suite: str, folder: Path, package: Path | None = None) -> None:
         return
     folder.mkdir(exist_ok=True)
     if not (root := folder / "root").exists():
-        run("mmdebstrap", f"--include={','.join(PACKAGES)}", suite, root)
+        ubuntus = () if suite == "bookworm" else ("apparmor-profiles",)  # for its profile of bubblewrap
+        run("mmdebstrap", f"--include={','.join(PACKAGES + ubuntus)}", suite, root)
     for name, text in FILES.items():
         (root / name).write_text(text)
     if package:  # which takes minutes under emulation
