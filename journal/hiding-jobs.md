@@ -23,10 +23,12 @@ Our programs are under Apache 2.0, so they may not read the kernel's structures.
 
 System accounts are no strangers, since polkit and earlyoom must see jobs. A unit pins the programs, so they outlast a crash of the agent.
 
-`drills.host_image FOLDER hidden` tries six ways to read a job's arguments, and the same six on a colleague's process, which must all work.
+`drills.host_image FOLDER hidden` tries six ways to read a job's arguments, and the same six on a colleague's process, which must all work. On an emulated Debian 13 it saw the colleague's in six and the job's in none, and polkit still let the agent block sleep.
+The kernel of the machine that runs our tests refuses such programs, even to root, so no unit test loads them, and their cost for each look-up of a path has not been measured on real hardware.
 
 ## Where it is weaker than `hidepid`
 
-The kernel skips a tracing program that is already running on that core. If the kernel preempts itself, a thread can be stopped inside ours, and the next one on that core goes unchecked. Only the module's kind of program is spared this, so the cure is a choice of licence.
+The kernel skips a tracing program that is already running on that core. If the kernel preempts itself, a thread can be stopped inside ours, and the next one on that core goes unchecked. The drill tries that: a poller beside two sleepers lost for 15 s under `preempt=voluntary`, which is Debian's, and **won under `preempt=full`.**
+Only a security module's kind of program is spared this, so the cure is a licence that the kernel accepts for that one program, and `bpf` among the modules that the machine boots with.
 
 A stranger who keeps the folders of 32,768 of jobs' ended processes open fills the table, after which new ones show.

@@ -91,7 +91,7 @@ nothing of the job: the last thing there, the names of its `data`, goes to bubbl
 |---|---|
 | `ProtectProc` in the unit | It hides other processes from the service, not the service from others. |
 | Blanking the arguments after each exec, by a tracer or a preloaded library | A poller sees them first. It needs the tracer back, or misses static programs, and it breaks the job's own `pgrep -f` and our test for filters. Not built. |
-| **`hidepid`, set by `host join --service`** (chosen) | It changes `/proc` for the whole machine, which no narrower way avoids: the kernel has no check on one process's `cmdline`. |
+| **`hidepid`, set by `host join --service`** (chosen, and [since replaced](hiding-jobs.md)) | It changes `/proc` for the whole machine, which no narrower way avoids: the kernel has no check on one process's `cmdline`. |
 
 Of the narrower ways, the first two fell on paper, as did a root helper that mounts over each `/proc/PID`, which comes too late for a poller.
 

@@ -1,6 +1,6 @@
 # 116: a job's arguments show in `ps` on a host that is not a service
 
-State: open outside the service.
+State: open outside the service, and under it [on kernels that preempt themselves](../hiding-jobs.md#where-it-is-weaker-than-hidepid).
 
 **Found by.** [The journal](../sandbox.md).
 
