@@ -1,5 +1,7 @@
 """A choice of a host is made again once it proves poor."""
 
+from random import Random
+
 import pytest
 from msgspec.structs import replace
 
@@ -105,6 +107,28 @@ def test_a_restore_that_waits_for_a_labs_link_takes_a_slot_that_comes_free_elsew
     for job in (other, last):
         pool.call(lambda core, job=job: core.control.cancel("ada", job))
     pool.until(lambda: any(pool.status(job).state == "running" for job in lost))
+
+
+def test_so_does_one_that_goes_on_from_its_last_capture(monkeypatch):
+    far = [Desktop(f"far{n}", "north", "north-z") for n in range(2)]
+    plan = CampusPlan("north", labs=(LabPlan("north-z", link=2 * MIB),), daily_writes=MIB)
+    pool = Pool((*grid("north", 4, 1), *far), (plan,), imitates_snapshots=True)
+    for each in far:
+        pool.machines[each.name].lend(False)
+    pool.run(5)
+    heavy = replace(LONG, size=200 * MIB, delta_size=200 * MIB, step_seconds=10)
+    *lost, other, last = (pool.saved_job(heavy, checkpoint_every=None) for _ in range(4))
+    pool.run(1000)
+    monkeypatch.setattr("drills.chaos.machine.Random", lambda _: Random(10))  # owners spare the memory
+    for each in far:
+        pool.machines[each.name].lend(True)
+    for job in lost:
+        pool.runner(job).lend(False)
+    pool.until(lambda: all("on far" in pool.status(job).reason for job in lost))
+    for job in (other, last):
+        pool.call(lambda core, job=job: core.control.cancel("ada", job))
+    pool.until(lambda: any(len(pool.starts(job)) == 2 for job in lost), 60)
+    assert all(pool.oracle.records[job].trial for job in lost if len(pool.starts(job)) == 2)
 
 
 def test_the_simulation_objects_if_such_a_job_stays_on_its_small_host(monkeypatch):
