@@ -10,6 +10,7 @@ from tests.chaos.scripted import LONG, Pool
 from tidepool.model.fleet import CampusPlan
 from tidepool.model.host_messages import TransferFailed, TransferFault
 from tidepool.model.views import ReleaseRequest
+from tidepool.site.copies import replicas
 from tidepool.site.links.inputs import Inputs
 from tidepool.site.links.remote import RemoteBookings
 
@@ -288,3 +289,13 @@ def test_restores_do_not_all_book_a_campus_whose_uplink_refuses_their_copies(mon
     switch_off(pool, "north-a")
     pool.run(400)
     assert sum("south" in pool.status(job).reason for job in jobs) == 1
+
+
+def test_a_campus_that_takes_no_replica_is_searched_only_a_few_times_at_once(monkeypatch):
+    searches = []
+    monkeypatch.setattr(replicas, "MOST_SEARCHES", 2)
+    monkeypatch.setattr(replicas, "_host_for_replica", lambda state, *_: searches.append(state.clock.now))
+    pool = Pool((*NORTH, *SOUTH))
+    start_on_north(pool, *[LIGHT] * 4, checkpoint_every=60.0)
+    pool.run(30)
+    assert max(map(searches.count, searches)) == 2

@@ -22,6 +22,7 @@ from tidepool.site.state import CampusState
 
 PLAN_SECONDS = 2.0
 JOBS_RANKED_A_SECOND = 25  # bounds the work of planning
+MOST_SEARCHES = 20  # in vain, a plan. Each goes through a campus, whose hosts may all be about to reboot.
 REFRESHES_A_SECOND = 20  # at most, since each costs the broker some messages
 FIRST_COPY_SECONDS = 600.0  # none is begun that should take longer, or awaited for twice that
 INCUMBENT = 0.5  # of its cost, so that jobs of about the same cost do not take turns
@@ -56,8 +57,10 @@ class Replicas:
         if state.clock.now >= self._plan_at:
             self._plan_at = state.clock.now + len(state.jobs) / JOBS_RANKED_A_SECOND
             self._choose()
-        while self._unseeded and state.clock.now >= self._seed_at and self._seed():
-            pass
+        fewest = len(self._unseeded) + len(self._seeding) - MOST_SEARCHES  # a job with no host leaves both
+        while len(self._unseeded) + len(self._seeding) > fewest and state.clock.now >= self._seed_at:
+            if not self._seed():
+                break
 
     def send_ahead(self, restores: list[Job]) -> None:
         """Call it every `PLAN_SECONDS`, with the jobs that wait for a slot, the most urgent first."""
