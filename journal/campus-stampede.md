@@ -16,7 +16,7 @@
 
 With 85% gone, a job loses both holders 72 times in 100. A third copy on the campus would make that 61. Only a replica on another campus helps, and only if it is of the saved checkpoint (P2).
 
-Replicas get a quarter of the uplink, cheapest first. In the run that was 3 MB/s for the 100 s since the first saves, which is eleven or twelve copies. The six were the last in that order.
+Replicas get a quarter of the uplink, cheapest first. In the run that was 3 MB/s for the 100 s since the first saves, which is eleven or twelve copies. The stranded jobs were among the dearest.
 
 At full size the limit is keeping them current. On the week's twin, simulated for eight hours with seed 401 and no timetable, beacon then lost 85% of its hosts:
 

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from drills.chaos.layout import grid
 from tests.chaos.scripted import Pool
 from tests.site.test_site_drafts import record
+from tidepool.host.core.events import Probed
 from tidepool.model.job import Placement, Trial
 from tidepool.model.line import with_trials
 from tidepool.site.ahead import sealed
@@ -81,6 +82,21 @@ def test_a_draft_outlasts_the_cut_while_its_job_waits_for_a_host(losses):
     pool.machines[hosts[2].name].lend(True)
     pool.until(lambda: len(pool.starts(job)) > losses, 30)
     assert len(lost.lines) - len(pool.starts(job)[-1].began_with) <= 6
+
+
+def test_a_job_whose_draft_is_too_slow_to_fetch_goes_on_from_its_save():
+    pool, job = on_north(grid("north", 5, 1))
+    cut_off(pool)
+    pool.run(40)
+    draft = pool.oracle.ahead[job].draft
+    (peer,) = (
+        m for m in pool.machines.values() if (job, draft) in m.agent.in_memory and m is not pool.runner(job)
+    )
+    pool.runner(job).power_off()
+    peer.agent.tell(Probed("It takes no jobs, and keeps its draft."))
+    pool.barriers.rates[peer.node] = 1e3
+    pool.until(lambda: len(pool.starts(job)) == 2, 120)
+    assert pool.starts(job)[1].origin == record(pool, job).checkpoint
 
 
 def test_a_job_that_ends_meanwhile_survives_the_loss_of_its_host():

@@ -16,6 +16,8 @@ def newest_draft(state: CampusState, job: Job, lost: Host) -> Capture | None:
     """The lost instance's latest capture that is in reach, unless doing its work again is quicker."""
     if not state.line_key or lost.is_revoked or len(trials_of(job.recorded)) >= MOST_TRIALS:
         return None
+    if job.run.is_draft_late and state.is_alone:
+        return None
     instance = job.instance_of(job.record.runner, lost) if job.record.runner else None
     find_draft(state, job, instance)
     last = left_behind(job, instance) if instance and lost.in_touch else None

@@ -394,6 +394,7 @@ class Candidates:
         shipment = self._transfers.of(job).get(host)
         is_late = state.clock.reached(since + max(job.work_in(draft), state.tuning.recheck_seconds))
         if is_late or (shipment and shipment.crawl_seconds > job.work_in(draft)):
+            job.run.is_draft_late = True
             job.run.failed_trials += 1
             self.abandon(job)
         elif sooner := self._sooner_in_another_lab(job, []):
