@@ -60,6 +60,7 @@ These are records of their time. [The manual](../README.md#the-manual) describes
 | | [save-roofline](save-roofline.md), [one-pass](one-pass.md) | The least that a save can cost, and a capture with no copy on the runner |
 | | [pause-by-shape](pause-by-shape.md) | Short pauses for forked workers, many processes, scattered pages and cold files |
 | | [delta-format](delta-format.md), [copy-store](copy-store.md), [pause](pause.md) | Capturing, sending and keeping a checkpoint |
+| | [cost-of-a-save](cost-of-a-save.md) | Every CPU second of a save, and what each change spared |
 | | [packed-frames](packed-frames.md) | Pages are packed once, and holders keep them so |
 | | [page-log](page-log.md) | A holder that writes each page once, relays, and keeps no standby |
 | | [bulk-connection](bulk-connection.md), [memory-budget](memory-budget.md) | Less CPU for each byte moved; saving on hosts that lend every core |

@@ -67,7 +67,7 @@ Cells are ranges over one or two runs of two saves: 0.5.1, then now.
 | Its writes, over that | 5.6; 1.01 | 1.19; 1.03 | 4.9; 1.13 to 1.18 | 1.32; 1.02 |
 | The agent's peak, over the job | 1.92; 1.10 to 1.14 | 3.05; 1.17 to 1.18 | 2.16; 1.13, and 0.15 after its first save | 2.81; 1.12 |
 
-**The targets for CPU are missed.** Beside Java's 12.1 s, CRIU with borg took 11.2, and with tar 12.4. The changes were not timed one by one on a pool.
+**The targets for CPU are missed.** Beside Java's 12.1 s, CRIU with borg took 11.2, and with tar 12.4. The changes were [later timed one by one](cost-of-a-save.md#each-change).
 The simulator charges these figures times 0.72, which is what brings 0.5.1's to those that it was fitted to.
 
 A profile of one save of the stencil, 1.02 GB, has no peak. CPU s:
@@ -80,8 +80,8 @@ A profile of one save of the stencil, 1.02 GB, has no peak. CPU s:
 | The cipher and BLAKE3 | 0.6 | 0.9 | 0.5 |
 | libc, mostly copying | 0.7 | 0.2 | 0.1 |
 
-We had guessed that Python's share of a frame of 3 MB would not count. It is 3.5 ms on a holder, and 3.9 s of the 13.5 in all. Longer frames, or one native call for each, are the next step.
-Of minimap2's 2.7 s on its runner, the scan took 0.6. About 1.2 went on reading and comparing, probably in the check of its mounted data at each save.
+We had guessed that Python's share of a frame of 3 MB would not count. It is 3.5 ms on a holder, and 3.9 s of the 13.5 in all. [Longer frames and one native call for each](cost-of-a-save.md) came next, with a cheaper digest and another codec for differences.
+Of minimap2's 2.7 s on its runner, the scan took 0.6. About 1.2 went on reading and comparing. We suspected the check of its mounted data, which later proved to take 0.1.
 
 Stores and transfers of 0.5.1 were tried against this code in four mixes of runner, relay and second holder, with drafts, XOR and an upgrade midway. Every restore was exact. That was with each release's own modules, and no whole pool.
 

@@ -127,3 +127,48 @@ The VM's own host was busy in two runs: its CPUs waited 590 s in all in the old 
 - Both versions read all 6 GB of cold files at each save, [the new one after the pause](pause-by-shape.md). The agent's peak is its resident memory, which counts the files that it maps.
 - The shape of 8 GB was not run. It was to start only with 45 GB of disk to spare.
 - The old version's scattered shape paused ten times as long as in the first table, which was of another commit and an earlier benchmark. We did not look into why.
+
+## After the work on each step
+
+Real: 7b7da0f5 (old) and 8622fbc9 (new), by the same method, with two timed saves in every case. The outputs to compare with were made beforehand, so no case ran out of time.
+The VM's CPUs waited 111, 22 and 55 s for their host in the old runs, and 54, 1 and 13 in the new. The first of each gave most of the worst figures. [The cost of a save](cost-of-a-save.md) has the causes.
+
+| | Target | Java | PyTorch | minimap2 | Stencil |
+|---|--:|--:|--:|--:|--:|
+| CPU s for each GB changed: old | | 13.0 to 19.5 | 12.3 to 14.3 | | 13.7 to 15.0 |
+| New | 6 | **6.4 to 8.3** | **6.2 to 8.0** | | 5.3 to 5.9 |
+| Roofline | | 2.7 to 3.4 | 4.2 to 4.6 | | 3.4 to 4.2 |
+| CRIU with borg, the best peer | | 10.9 to 14.3 | 11.5 to 12.0 | | 11.8 to 13.4 |
+| New over the best peer, save by save | 0.5 | **0.57 to 0.66** | **0.54 to 0.69** | 0.34 to 0.44 | 0.44 to 0.46 |
+| CPU s of a save: old | | 5.3 to 8.6 | 13.3 to 15.8 | 2.0 to 2.6 | 14.0 to 15.4 |
+| New | 1, for minimap2 | 2.6 to 3.3 | 6.8 to 8.7 | **1.1 to 1.6** | 5.4 to 6.1 |
+| A holder's writes, over what it receives | 1.1 | 1.01 to 1.05 | 1.02 to 1.05 | 0.91 to 1.04 | 1.02 to 1.04 |
+| The agent's peak, over the job's memory | 1.1; 0.2 for minimap2 | **1.21 to 1.22** | **1.18 to 1.19** | **1.14** | **1.12 to 1.13** |
+| That, after its first save | | 1.05 to 1.06 | 1.18 to 1.19 | 0.16 | 1.12 to 1.13 |
+| The pause, s: old | | 0.38 to 0.49 | 0.40 to 0.50 | 0.34 to 0.43 | 0.39 to 0.45 |
+| New | 0.25 | **0.26 to 0.38** | **0.35 to 0.53** | 0.13 to **0.26** | **0.27 to 0.35** |
+| A killed host to computing, s: old | | 3.4 to 4.0 | 4.2 to 5.0 | 3.1 to 3.5 | 2.9 to 7.8 |
+| New | 1.5 | 1.33, 1.38, **1.53** | **2.73,** 1.47, 1.36 | 1.40 | 1.09, 1.09, **2.65** |
+| The best peer | | 2.9 to 3.7 | 2.9 to 4.3 | 3.3 to 4.5 | 3.7 to 4.3 |
+
+| Shape | Pause, s: old | New | Target | Restore, s: old | New | CPU s of a save: old | New |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| Plain | 0.27 to 0.53 | 0.12 to 0.15 | 0.25 | 3.9 to 8.1 | 0.91 to 1.17 | 1.7 to 7.8 | 0.82 to 1.04 |
+| Scattered | 8.3 to 12.5 | 0.31 to 0.40 | 0.5 | 7.2 to 11.8 | 1.06 to 1.42 | 12.5 to 16.6 | 1.7 to 2.0 |
+| 64 forked workers | 20 to 24 | 1.06 to **2.9** | 1.5 | 6.8 to 9.5 | 3.7 to 4.9 | 56 to 70 | 6.8 to 8.7 |
+| 400 processes | 3.6 to 5.7 | **1.9 to 2.3** | 1 | 4.9 to 7.1 | 3.8 to 6.1 | 15 to 37 | 6.1 to 9.1 |
+| With 6 GB of cold files | 2.0 to 3.1 | 0.19 to 0.43 | 0.5 | 7.8 to 8.8 | 3.7 to 4.3 | 5.8 to 8.2 | 5.0 to 5.8 |
+
+| Each run | Old | New | Target |
+|---|--:|--:|--:|
+| Slowdown of `stat`, %: before a restore | 3.5, 9.0, -0.2 | 2.7, **3.1,** 2.9 | 3 |
+| After | 14, 14, 25 | **12, 8.5, 3.9** | 3 |
+| Of starting brief programs: before | 15, 17, 20 | 0.2, **13,** -3.6 | 10 |
+| After | 95, 104, 63 | **76, 89, 83** | 10 |
+| `drills.bench.empty_jobs --jobs 100`, ms | 133, 151, 156 | **143, 126, 136** | 80 |
+| `drills.bench.waits idle`, MiB: fresh | 107 | **106** | 60 |
+| After jobs | 109 to 112 | **114 to 115** | 60 |
+
+- Every restore was checked, and was right.
+- The idle agent ran beside the cases. Both versions had 25 MiB more than 0.5.0 was found to have, and we did not look into why.
+- The shape of 8 GB was not run. It was to start only with 90 GB of disk to spare.
