@@ -135,6 +135,7 @@ class Job:
 
         wait_until("the restore", restored, every=0.2)
         seconds = wait_until("the restored job", resumed) - killed
+        print(f"The restore took {seconds:.1f} s", file=sys.stderr)
         self.witness = wait_until("the restored job", restored)
         return seconds
 
