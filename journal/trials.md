@@ -69,10 +69,42 @@ The three hours around `small-week`'s reboot of 180 s, seed 101:
 | Only drafts and trials without a broker | 64.3% | | |
 | Only the long trial elsewhere, as first built | 47.5% | | |
 | Both, with that trial as long as the unsaved work, if that is over 15 minutes | 20.6% | 21.0% | |
-| Both, with it four times as long, if that is over 5 minutes (as it is now) | | 14.4% | 31.3% |
+| Both, with it four times as long, if that is over 5 minutes | | 14.4% | 31.3% |
 | For comparison: the same lab is lost, with no cut | 19.7% | 9.8% | |
 
-**The target of 5% is missed.** The lab's loss costs more than that even with brokers. Ten minutes after it, 8 of seed 101's 83 jobs still waited for a host, and others shared cores. The cut itself added 0.9 and 4.6 points.
+**The target of 5% was missed.** The lab's loss costs more than that even with brokers. Ten minutes after it, 8 of seed 101's 83 jobs still waited for a host, and others shared cores. The cut itself added 0.9 and 4.6 points.
+
+## A cut-off campus, again
+
+**On real processes its jobs lost 2.6% of the cut. At full size the target of 5% is out of reach,** since the jobs that end during the cut lose about that much by themselves.
+
+`long-cut-off`, real and behind NAT, seed 106253: 20 unchanged jobs of 5 to 20 MB on ten hosts, cut off for 40 minutes. One of five labs lost power, a host was reclaimed and another killed.
+The nine displaced jobs ran again in 1 to 5.4 s, and every answer was right. No job ended during the cut, and there were slots to spare.
+
+The simulated figures are the time that passed less the work that was kept, for the jobs on that campus, from the cut until 15 or 30 minutes after it. That counts an ended job's wait, which the books by cause leave out.
+
+| Simulated | Seed | Jobs on the lost lab | Lost, % of the hour | By cause | Mostly |
+|---|--:|--:|--:|--:|---|
+| `small-cut-off` | 103 | 33% | 3.4 | 2.6 | Repeated work |
+| | 104 | 35% | 14.6 | 12.0 | Repeated work, and sharing cores |
+| | 102 | 41% | 18.1 | 12.5 | No room. Two jobs fitted only the lost lab's hosts. |
+| The week's dune, of 500 hosts, with no job in the lost lab | 202 | 0 | 5.8 | 0.8 | Jobs that ended |
+| A lab of 60 | 201 | 4% | | 0.6 | |
+| A lab of 100, whose CPU class has two others | 201; 202 | 26; 28% | ; 17.1 | 10.6; 13.0 | Sharing cores, 6 points |
+| A lab of 100, whose class has one other, of 24 | 203 | 24% | 29.7 | 24.6 | No room: 423 jobs waited |
+
+A job that ends at a random moment of the hour waits half an hour for its results, and one in sixteen ends. That is 3.1 points at least. A campus that loses a large lab also lacks cores of that lab's class.
+Neither is the controller's to mend: they need results that can be read on the campus, and [snapshots that resume on any CPU](common-cpu-class.md).
+
+Following single jobs found these. The last came after the runs of 500 hosts. None was measured by itself.
+
+| Fault | Now |
+|---|---|
+| A job whose host had reported it lost stood still until the heal, unless a draft could be resumed at once | It is restored like any other. |
+| Another campus took small jobs over after 40 minutes, from replicas that were 10 minutes behind | Its trial waits twenty times as long as the unsaved work, and not four, so that costs 5% of the cut at most. |
+| At the heal, a job with no host yet lost its draft, which only a trial could save as it carried output | The draft is kept while the job waits. |
+| A job with nothing saved made no draft for up to 20 s | It makes one as soon as its controller is alone. |
+| A draft that was slow to fetch used up all three trials in an instant, so 11 jobs of 465 could not even go back to their saves | It uses one. |
 
 ## Wrong guesses
 
@@ -87,3 +119,7 @@ The three hours around `small-week`'s reboot of 180 s, seed 101:
 - A controller that restarts during the cut has no records, and does nothing until it reaches a broker.
 - A trial is not charged to its user until it is adopted.
 - A trial's first capture could be a delta on its origin.
+- A job that was parked in the ten seconds before its controller went on alone has output that only the vault can take, so it goes on from an older draft.
+- A line that is handed in replaces another campus's trial even if that is further ahead.
+- In both runs of seed 202, the ledger refused one job's change over 300 times, as "not the next" checkpoint. The job lost under 500 s. That was not traced, and 90 seeds of the fault simulation did not show it.
+- In the runs of 500 hosts, no job that had ended in the cut had handed in its results 15 minutes after it. The vault there was behind a twin's uplink of 85 Mbit/s, which is the likely cause.
