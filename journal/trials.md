@@ -96,7 +96,7 @@ The simulated figures are the time that passed less the work that was kept, for 
 A job that ends at a random moment of the hour waits half an hour for its results, and one in sixteen ends. That is 3.1 points at least. A campus that loses a large lab also lacks cores of that lab's class.
 Neither is the controller's to mend: they need results that can be read on the campus, and [snapshots that resume on any CPU](common-cpu-class.md).
 
-Following single jobs found these. The last came after the runs of 500 hosts. None was measured by itself.
+Following single jobs found these. The last two came after the runs of 500 hosts. None was measured by itself.
 
 | Fault | Now |
 |---|---|
@@ -105,6 +105,7 @@ Following single jobs found these. The last came after the runs of 500 hosts. No
 | At the heal, a job with no host yet lost its draft, which only a trial could save as it carried output | The draft is kept while the job waits. |
 | A job with nothing saved made no draft for up to 20 s | It makes one as soon as its controller is alone. |
 | A draft that was slow to fetch used up all three trials in an instant, so 11 jobs of 465 could not even go back to their saves | It uses one. |
+| A long trial's draft was named again every second, and refused, so it made no more. A rescue that was begun in a brief silence does that, and is the likely cause in seed 202. | That rescue is called off. |
 
 ## Wrong guesses
 
@@ -121,5 +122,4 @@ Following single jobs found these. The last came after the runs of 500 hosts. No
 - A trial's first capture could be a delta on its origin.
 - A job that was parked in the ten seconds before its controller went on alone has output that only the vault can take, so it goes on from an older draft.
 - A line that is handed in replaces another campus's trial even if that is further ahead.
-- In both runs of seed 202, the ledger refused one job's change over 300 times, as "not the next" checkpoint. The job lost under 500 s. That was not traced, and 90 seeds of the fault simulation did not show it.
 - In the runs of 500 hosts, no job that had ended in the cut had handed in its results 15 minutes after it. The vault there was behind a twin's uplink of 85 Mbit/s, which is the likely cause.

@@ -179,6 +179,19 @@ def test_another_campus_takes_much_unsaved_work_over_only_after_a_long_trial(is_
     assert pool.oracle.output(record(pool, job)) == (runner if is_back else trial).lines
 
 
+def test_such_a_trial_goes_on_making_drafts_after_a_rescue_was_begun_for_it():
+    pool, job, _ = with_a_holder_on_south(checkpoint_every=None)
+    pool.controllers["north-site"].core._campuses["north"].state.jobs[job].rest_until = inf  # no more saves
+    pool.run(300)
+    cut_off(pool)
+    pool.until(lambda: record(pool, job).trials and record(pool, job).trials[0].drafted_at, 600)
+    draft = record(pool, job).trials[0].draft
+    save = pool.controllers["south-site"].core._campuses["north"].state.jobs[job].save
+    pool.until(lambda: save.draft)
+    save.begin_save(save.draft)  # as when its host is silent for a moment
+    pool.until(lambda: record(pool, job).trials[0].draft != draft, 900)
+
+
 def test_a_host_cannot_make_itself_a_trial():
     pool, job = on_north(grid("north", 4, 1))
     now, liar = record(pool, job), pool.holders(job)[0]
