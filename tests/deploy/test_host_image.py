@@ -101,8 +101,8 @@ def test_a_guest_is_lent_only_while_its_desktop_says_idle(tmp_path):
     (job := folder / "data/work/1").mkdir(parents=True)
     (job / "stdout").touch()
     ours, its = os.openpty()
-    script = tmp_path / "listen"
-    script.write_text((OWN_FILES / "system/listen").read_text().replace("SECONDS=10", "SECONDS=2"))
+    script, brief = tmp_path / "listen", "${word:+60}1"  # only the first silence is
+    script.write_text((OWN_FILES / "system/listen").read_text().replace("$SILENCE_SECONDS", brief))
     with subprocess.Popen(["bash", script, os.ttyname(its), folder], env=environment) as guest:
         try:
             line = open(ours, "r+b", buffering=0)  # noqa: SIM115
@@ -134,6 +134,7 @@ def test_a_linux_desktop_tells_its_guest_and_ends_it_for_memory(tmp_path):
 
     hear = 'while read -r word; do echo "$word" >>heard; echo jobs 1; [ "$word" != off ] || exit; done'
     stub(tmp_path, "qemu", f"echo $$ >pid; {hear}")
+    stub(tmp_path, "chrt", 'exec "${@:3}"')  # or other tests would starve it
     stub(tmp_path, "systemd-inhibit", "touch awake; cat; rm awake")
     environment = stub(tmp_path, "loginctl", '[ "$1" = list-sessions ] && echo 2 || cat session')
     environment |= {"QEMU": "qemu", "MEMINFO": "meminfo", "SETTLE_SECONDS": "1"}
