@@ -28,7 +28,7 @@ PyTorch has 1.36 GB, of which 1.10 changed and packed to 0.91. Its least is from
 | The holder that relays | | 2.54; 1.55 | | 0.21 | 0.17; 0.16 |
 | The last holder | | 1.70; 0.99 | | 0.17 | 0.18; 0.15 |
 
-Python was slow because it was cold. Each pass over a payload empties the core's cache, and a paced thread sleeps between frames. A numpy call that takes 1 µs in a loop took 10 to 30 here, under a profiler.
+Python was probably slow because it was cold. Each pass over a payload empties the core's cache, and a paced thread sleeps between frames. A numpy call that takes 1 µs in a loop took 10 to 30 here, under a profiler.
 So fewer frames and fewer wakes count for more than quicker code.
 
 ## Each change
@@ -54,6 +54,8 @@ The load was 33 to 65, so **a step of under 0.5 is within the noise.** The bytes
 
 The replay leaves out the check of mounted software. That walked the tree twice and parsed its index at each capture. It is now one walk, whose hash is compared with the last that was right: 0.12 s for PyTorch's 23,450 names. The runner's Python and `stat` fell by about 1 s with it and the long frames together.
 
+With 0.5.1's own modules as the runner, the relay or the last holder, a first copy and a delta of 205 MB came back exactly on both holders. That was over real sockets, and with no pool.
+
 ## Choices
 
 | Question | Chosen | Against the others |
@@ -77,5 +79,5 @@ The replay leaves out the check of mounted software. That walked the tree twice 
 - **Java:** libzstd is two fifths of a save, and a quarter of that is the runner's check. Costs that do not follow what changed are another third.
 - **PyTorch:** it packs only to 83%, so the wire and the disk take 1.7 s of 6.1. Writing past the cache would spare 0.3, and [slow a restore](bulk-connection.md).
 - **minimap2:** 0.26 s is the sandbox's, and each holder reads back 450 MB and goes over its tables, for 0.15.
-- **The agent's peak** comes in the first pause, which holds the whole job. For Java that was 1,087 MiB with the host's libraries, beside 130 MiB of the agent's own, against a job of 1,000. So 1.1 is out of reach for a job of 1 GB, and 0.2 for any, unless pages are packed or sent before that pause. That is not built.
+- **The agent's peak** comes in the first pause, which holds the whole job. For Java it held 1,087 MiB, probably with the host's libraries, beside 130 MiB of the agent's own, against a job of 1,000. So 1.1 is out of reach for a job of 1 GB, and 0.2 for any, unless pages are packed or sent before that pause. That is not built.
 - A first copy, a repair and the saving of a draft still go in short frames. They were not timed.

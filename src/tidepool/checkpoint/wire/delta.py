@@ -1,7 +1,7 @@
 """How a version arrived, kept in memory so that it can be passed on without comparing or encoding again.
 
 Of most frames it keeps only the *outline*: which pages, of which blocks. Those are read again when they are
-sent. A payload is kept for a little while, for a relay; and for good only if it is an XOR or a patch.
+sent. A payload is kept until a relay has passed it on; and for good only if it is an XOR or a patch.
 """
 
 from __future__ import annotations
