@@ -54,6 +54,24 @@ Those runs allowed 1,000 calls in a batch, and **that was a mistake.** A call th
 
 The code grew from 1,934 lines to about 2,650.
 
+## Small calls
+
+A fork for each call had made `map` six times slower than in 0.5.1. A call cost 670 page faults, at 5 µs each in a VM, and a bare fork of Python 90.
+
+| Change | Faults a call | 10,000 squares, on three slots of three busy cores |
+|---|--:|--:|
+| Before | 670 | 37.4, 38.1 s |
+| A fork skips the hooks of `threading`, `logging` and `random`, which the call gets back for its own forks | 590 | |
+| A number or a text is pickled plainly, and an outcome is a bare tuple | 490 | |
+| With those, a batch may have an eighth of the backlog, and not only 150 calls | | 24.8, 25.2 s |
+| **A call that provably changes nothing is not forked** | None | 8.0, 8.4 s |
+| 0.5.1, in turn with those | | 5.2 to 6.2 s |
+
+The proof is in `job/purity.py`. All that the function reaches must be immutable, its code may name only listed built-ins and attributes, and its arguments must be new, built-in data. Whatever it does not know is forked.
+**So a call that uses numpy or a module's list still costs the 25 s.** Its faults are spread evenly: 215 for a fork that does nothing, and 40 to 100 for each of six steps.
+Comparing the process's state after a call was ruled out, as libraries' state cannot be read. A raw `fork` through `ctypes` had 20 faults fewer, but would skip the hooks by which libraries renew their ids.
+`drills.batches map` passed, through the kills of 19 busy hosts and 10 leaders.
+
 ## Left
 
 - The state of installed libraries is not compared, beyond the settings that the manual lists. An object that can be pickled is taken to be what its pickle says.

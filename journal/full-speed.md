@@ -81,7 +81,66 @@ We are at about 400. For `stat`, the one run of the filter is already 2 to 3% of
 | Process 1 passes a descriptor, and the shim is mapped from it | 3% | Every snapshot would then hold a file that process 1 shares, and a full table of descriptors needs today's way too. |
 | A loader and a C library that are rewritten beforehand | Down to about 5% | The job would read other bytes from those files. It is the only way that we know to 10%. |
 
-## The empty job and the idle agent
+## One trip, and who keeps the core
 
-Neither was changed. An agent that has run nothing holds numpy, most likely for its proof of snapshots. Proving in a child would save 13 MiB, but only until the agent's first job or copy.
-[The floor of an empty job](sandbox-start.md) is unchanged too.
+A quiet VM then showed the pipeline 76 to 83% slower after a restore, where busy cores had shown 24%. **The changes below did not mend that: it was 76, 89 and 83% after them.**
+All other figures here are from three cores of an EPYC VM at a load of 25 to 40, where the gap does not show.
+
+### The microseconds of one `sort /dev/null`
+
+From timelines of system calls, faults and switches. Tracing adds 1 to 2 µs an event. Outside, the fork, exec and exit take 1,100 to 1,400 µs, and a fresh job 2 to 5% more.
+
+| After a restore | Two trips, µs | One |
+|---|--:|--:|
+| The first trap, until the lead runs. Two thirds is `/proc`. | 73 | The same |
+| The shim's seven pages | 42 | 35 to 55 |
+| Dropping the lead, and mapping the table | 35 | 30 |
+| Rewriting the loader; the C library | 56; 72 | The same |
+| In a profile: freeing those pages, and the entries in `/proc` | About 40 | The same |
+| The filter, and the shim at some 70 calls | About 30 | The same |
+
+That is about 350 µs, with no part over a fifth. A profile also had the program's own faults and `exec` a tenth to a fifth slower, probably from colder caches.
+
+### Changes
+
+The loader's lead now reads the shim from a file, by the very call that was trapped, so a filter of the job's own has already allowed it. The timelines showed a second fault.
+**The caller that process 1 wakes can take the core from it,** nice 19 or not. Process 1 then stood runnable for that program's whole life, 1.5 ms, with the pipeline's other programs queued behind it.
+
+| The pipeline over the run outside: medians of 21 turns | |
+|---|--:|
+| A fresh job | +1.5% |
+| Restored: two trips | +25% |
+| **One trip; the shim yields once; process 1 moves to a queued caller's core** | +22% |
+| That without the yield | +36% |
+| That without the move | +30% |
+
+Two earlier runs gave +27 and +23% before, and +25 and +19% after. `sort` alone went from +27, +30 and +32% to +23, +26 and +33%. With every core taken by another job, old and new were alike.
+Of 155 snapshots of such pipelines, nine caught a lead with that file open, and all went on rightly.
+
+### What gained nothing
+
+- **Mapping a listed library writable at first,** with no probes. It saved an `mprotect`, and the profile's total did not move.
+- **Reading every caller's core,** and not only a queued one's. We suspected that a kernel with `DELAY_DEQUEUE` wakes process 1 where it last ran. But 184 of 184 wakings were on the caller's core, and the read costs 10 to 20 µs.
+- **A thread for each core** was not built. The kernel wakes every waiting listener for each call, and all on one core.
+- **Mapping the shim from its file** would save about 25 µs, and was not built. A rehearsal runs the shim, and has no files' contents.
+
+### What stands in the way
+
+- **The quiet VM's 80% is not traced.** Three designs of the trip have lost the same there, and it is what the three programs would lose if they ran in turn. So the cause is probably where the scheduler puts them.
+  That VM's kernel has a setting for packing tasks onto cores. One suspect is that process 1 runs at nice 0 beside a job at 19: a new task's first estimate of its use is its share of the group's weight, so it may look small enough to pack.
+  With the listener at nice 19, nothing changed on the busy VM. On a quiet one, `drills.bench.slowdown --only pipeline --only brief`, with and without `--same-priority`, would tell.
+- **10% is out of this design's reach in CPU time.** It takes a loader and a C library that are rewritten beforehand, which we put at 55 µs. A 32-bit or a traced program would then read other bytes from those files.
+- **`stat`:** in Python's loop the filter takes 2.2 points more than in a fresh job, and the shim 3.2. The first cannot go.
+
+## The idle agent
+
+It had grown from 81 MiB to 98. **The memory of its test job stayed for ever:** it lay in a cycle when `gc.freeze` was called. And the libraries that the test had loaded counted as always in use.
+
+| `drills.bench.waits idle`, fresh | MiB | Private |
+|---|--:|--:|
+| Before | 98 | 71 |
+| Collecting before the freeze | 72 | 44 |
+| The test's libraries leave memory, and the others' pages are unmapped once | 54 | 44 |
+
+After running and holding jobs it has 59.9, of which 50 are private. About 10 MiB of the last step stay in the page cache, so that a reclaim waits for no disk.
+Of the 44, Python with `aiohttp` takes 20, the rest of our imports 16, and numpy 6. [An empty job](sandbox-start.md#where-131-ms-go) was not changed.

@@ -45,6 +45,27 @@ Holders fetched them only after the first save, draft peers never did, and the c
 A fetch from a runner that has gone is called off, since a restore on that host waited behind it for up to two minutes. This is tested on imitated hosts, and was not timed on real ones.
 A job that is saved and lost before one such fetch can end still waits for the rest.
 
+## PyTorch, with 20,000 files of software
+
+**Its time-outs were no hang.** After the restore the benchmark runs the program outside, for a quarter more output than the job printed in its whole life. Here that took 77 s, after 155, and a script had allowed 335 s in all.
+With those outputs made beforehand, no case ran out of time. The benchmark now says when the restore has ended.
+
+Its slow restores were real. One of 3.05 s, on three busy cores:
+
+| Step | Seconds | Since |
+|---|--:|---|
+| Checking the stocked software, which is done if it has not been read for a minute | 0.70 | 0.05. A restore looks only at its change times. |
+| From the sandbox's command until CRIU asks for pages | 0.80 | 0.10 in later runs. We changed nothing there, and other work of ours may have had the cores. |
+| Filling 1.35 GB | 1.07 | See below |
+| Pairing the software's files with their old identities | 0.30 | 0.05. Process 1 does it during the fill. |
+
+Rot in a large folder is now found at the first capture, as it was in one that had been read lately. Nothing is believed before that.
+A tenth of the fill's CPU was the agent's own page faults, in a new buffer for each batch. With a buffer for each thread, the stencil's fill went from 0.85 to 0.63 s, in one run each.
+PyTorch then took 1.05 s here, and [1.36, 1.47 and 2.73 s](real-programs-benchmark.md#after-the-work-on-each-step) on a quiet VM, where 0.5.1 took 4.2 to 5.0.
+
+Its fill was 0.9 CPU s of writing, mostly page faults, 0.5 of unpacking, 0.4 of hashes and fingerprints, 0.3 of Python and numpy, and 0.15 of reading.
+A holder needs 10 to 13 s to fetch and unpack that software, and a job that is lost sooner after its start still waits for the rest.
+
 ## What failed, and what was not built
 
 - **The first overlap gained nothing** (7.6 s against 7.7). A small process waited for its pages while it had the turn, and so held up the large one.

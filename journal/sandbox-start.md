@@ -53,6 +53,12 @@ The floor of this design is 0.4.0's 80 ms. Doing without the three would give ab
 
 That profile ran beside 400 idle agents, and 15% of it was their BPF programs. Each agent hooks every fork, exit and signal of its machine, so a signal cost 0.13 ms. A desktop has one agent, but large drills on one machine pay this.
 
+## Where 131 ms go
+
+On three cores of an EPYC VM at a load of 35, before 0.6.0: the broker 16, the controller 7, the agent 36 and its children 72. Of those, process 1 takes about 48 and bubblewrap 18, of which 7 are its readings of the mount table.
+A bare Python took 12.6 ms, and 28.7 with process 1's imports. Ours are 7 of them, `json` with `re` and `enum` 4.6, and `functools` with `contextlib` 3.4.
+So doing without every library gives 8 ms, and a process 1 that cost nothing would leave 83. Nothing was changed: 80 needs that and less from the servers, for 0.0007% of a job of two hours.
+
 ## The idle agent
 
 `python -m drills.bench.idle_agent` gave 0.40, 0.35 and 0.35% of a core with two jobs at 40bde371, and then 0.30, 0.29 and 0.31, side by side on a busy machine. The aim is 0.3.

@@ -87,3 +87,20 @@ had a submission acknowledged whose script was rotten on all three brokers. The 
 it is linked, for at most 5 s an offer, and the rest is sent. The same drill showed that such a job was tried for ever: a candidate that fails has no
 epoch, so the broker counted nothing. Its controller now holds it after 30 s.
 The first version of that also held a running job whose move could find no host, and so threw its work away. A review found that, and that such a job had always benched every host that it tried.
+
+## Fetching a large result (9206)
+
+`fetch` synced each part, unpacked it three times, and wrote no file until all parts had come. Now a part is not synced, since a torn one is fetched again, and is unpacked twice.
+Where the disk has room for both, files are written while the parts arrive. Every part then stays to the end, or a broken download would lose its large file. Hosts no longer sync their cached inputs either.
+
+| 1 GB over loopback, with the pool and the client on three busy cores | Seconds |
+|---|--:|
+| The client of 0.5.1 | 10.5, 10.9 |
+| No syncs, and one unpacking fewer | 8.4 to 9.9 |
+| Writing meanwhile | 7.0, 7.1 |
+| The floor (`drills.bench.results`): unpacking on one core; a synced write | 1.2; 2.0 |
+
+That is faster than a link of 1 Gbit/s, but over three times the floor. The download alone takes 5.9 s, with the cores idle for over half of it. The vault's process verifies each part and hands it to the broker's, which sends it.
+Each of those takes 2.3 to 2.7 CPU s a GB, and a quarter of that is page faults in buffers that are freed and made again. From the job's end until the result was readable took 8.6 s, which is its host's link.
+
+**Not changed:** a result's upload still outranks the checkpoint that would protect it. On one link, that checkpoint's two copies take longer than the result.

@@ -59,6 +59,7 @@ PROGRAMS = {
     "Python that calls stat on a new file": ": >new; " + STAT.format("new") + "; rm new",
     "find over 10,000 files": "find " + "tree " * 40 + "-size +1",
     "a pipeline that forks": "for n in $(seq 300); do echo $n | sed s/1/2/ | sort | wc -c; done",
+    "brief programs, one at a time": "for n in $(seq 600); do sort /dev/null; done",
     "brief Pythons": "for n in $(seq 60); do python3 -c pass; done",
     "a compiler": "for n in $(seq 20); do echo 'int main() {}' | gcc -xc - -o /dev/null; done",
     "a Go program": "./in_go",

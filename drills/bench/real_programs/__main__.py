@@ -3,6 +3,7 @@
 CASES are the programs java, torch, minimap2 and stencil; the shapes plain, scattered, forked, processes,
 cold, large and largest; and slowdown. By default all run but the last three shapes, which need 25 GB of disk
 each, and up to 50 of memory. A program takes about two minutes, and its peers as long again.
+The first check of its output runs it outside for as long once more.
 It needs root, for namespaces and for stock CRIU.
 
 \b

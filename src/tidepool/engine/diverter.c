@@ -138,7 +138,7 @@ static long field(const char *line, long size, long wanted) {
 }
 
 /* An answer wakes the caller on our core. One that had to queue is from another, and must go back there: or a pipeline's
- * programs run in turn. Left to choose, a kernel that spares idle cores puts it on ours too. So we move to its core. */
+ * programs run in turn. So we move to its core, which also frees ours for the last caller. */
 static void go_to(long core) {
     uint64_t any[64], one[COUNT(any)];
     unsigned ours;
