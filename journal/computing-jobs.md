@@ -136,3 +136,17 @@ A job's reported cost now includes its wait for a core while its host saves. For
 - *A hot job can wait for its first save before it moves into memory.* On crowded hosts that took 80 to 300 s, during which it flooded the disk. A young job that maps a large file now starts again at once, and lost 16 s.
 - *The pause is the pass over the state.* On these VMs new memory costs 1.5 s a GiB, and an instance's second capture needed 2 GB of it: 3 s, against 0.1 to 0.2 s for the pass. That pause then set an
   interval of nine minutes. The memory is now found before the job is asked.
+
+## Three hosts of one core
+Real, at 32dae828: `drills.computing pinned three --daily-writes 80GB --outside 10 --warm-up 100 --seconds 540`, once, on four cores of a machine whose load was 17 to 46. Each host ran one job of 2,000 MiB on its only core, and held the others' copies.
+
+| | Light | Medium | Heavy | Target |
+|---|--:|--:|--:|--:|
+| Expected lost time, % | **1.08** | **1.28** | **1.41** | 1 |
+| Lost in the window; outside the pool, % | 0.74; 0.08 | 0.91; 0.06 | 0.74; 0.03 | |
+| The checkpoint's mean age, s | 143 | 159 | 305 | |
+| The agent's CPU, % of the core | 0.7 | 0.7 | 0.6 | |
+| Whole cycles of saves | 1 | 0 | 0 | |
+
+Every job was then restored, exactly. The heavy job was not saved within the window, so its figure is too low, and two jobs with no whole cycle make this no more than a first look.
+What was lost is about what the agents used, though only three captures fell in the window, with 2.9 s of pauses. What else they did was not profiled.

@@ -102,7 +102,10 @@ cb38c910 and 32dae828 took turns, three runs each. Cells are medians of the thir
 | The first: before | 0.29 to 0.37 | 0.41 to 0.45 | 7.8 to 8.5 | 1.9 to 2.1 |
 | After | 0.34 to 0.43 | 0.47 to 0.57 | 2.1, 3.3 and 6.5 | 1.4 to 1.6 |
 
-Other runs at a load of 45 to 48, with tests on the same cores, paused the workers for up to 2.9 s and the scattered job for 0.9.
+Other runs at a load of 45 to 48, with tests on the same cores, paused the workers for up to 2.9 s and the scattered job for 0.9. A load of 11 to 15 was no quicker for 400 processes: 1.9 to 2.1 s before, and 1.2 to 1.7 after.
+
+**On a pool the worst pauses are longer.** At 8622fbc9, with eight cases at once, [the benchmark](real-programs-benchmark.md) had 0.12 to 0.15 s for plain memory, 0.31 to 0.40 for scattered, 0.19 to 0.43 with cold files, **1.06 to 2.9** for the workers and **1.9 to 2.3** for 400 processes.
+That was before the reads of 2 KiB and the early finding of pages. We did not trace the workers' 2.9 s.
 
 ## Pages that nobody wrote
 A process's private memory has one way in, so the marks that serve forked workers are exact for any of its pages. A block whose pages all still have theirs keeps its fingerprints, and is not read.
