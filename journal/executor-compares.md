@@ -70,6 +70,7 @@ A fork for each call had made `map` six times slower than in 0.5.1. A call cost 
 The proof is in `job/purity.py`. All that the function reaches must be immutable, its code may name only listed built-ins and attributes, and its arguments must be new, built-in data. Whatever it does not know is forked.
 **So a call that uses numpy or a module's list still costs the 25 s.** Its faults are spread evenly: 215 for a fork that does nothing, and 40 to 100 for each of six steps.
 Comparing the process's state after a call was ruled out, as libraries' state cannot be read. A raw `fork` through `ctypes` had 20 faults fewer, but would skip the hooks by which libraries renew their ids.
+For the same reason, Python's hooks now stay if a library has any of its own: the first version dropped the `acquire` of a lock that such a hook releases.
 `drills.batches map` passed, through the kills of 19 busy hosts and 10 leaders.
 
 ## Left

@@ -101,6 +101,6 @@ Where the disk has room for both, files are written while the parts arrive. Ever
 | The floor (`drills.bench.results`): unpacking on one core; a synced write | 1.2; 2.0 |
 
 That is faster than a link of 1 Gbit/s, but over three times the floor. The download alone takes 5.9 s, with the cores idle for over half of it. The vault's process verifies each part and hands it to the broker's, which sends it.
-Each of those takes 2.3 to 2.7 CPU s a GB, and a quarter of that is page faults in buffers that are freed and made again. From the job's end until the result was readable took 8.6 s, which is its host's link.
+Each of those takes 2.3 to 2.7 CPU s a GB, and a quarter of that is page faults in buffers that are freed and made again. From the job's end until the result was readable took 8.6 s, where its host's link of 1 Gbit/s needs 6.
 
 **Not changed:** a result's upload still outranks the checkpoint that would protect it. On one link, that checkpoint's two copies take longer than the result.

@@ -8,6 +8,7 @@ import fcntl
 import gc
 import os
 import pickle
+import random
 import signal
 import stat
 import sys
@@ -128,12 +129,15 @@ def _drop_pythons_hooks() -> list[tuple[list[object], list[object]]]:
 
     def is_pythons(hook: object) -> bool:
         module = getattr(hook, "__module__", None) or type(getattr(hook, "__self__", None)).__module__
-        return module in ("threading", "_thread", "logging", "random")
+        return module in ("threading", "_thread", "logging") or hook == reseed
 
+    reseed = vars(random)["_inst"].seed
     os.register_at_fork(before=mark, after_in_parent=mark, after_in_child=mark)
     found = [(each, each[:-1]) for each in gc.get_referrers(mark) if type(each) is list]
+    # A library's hook may release a lock that a plain `acquire` has taken.
+    has_others = not all(is_pythons(hook) for _, before in found for hook in before)
     for hooks, before in found:
-        hooks[:] = (hook for hook in before if not is_pythons(hook))
+        hooks[:] = (hook for hook in before if has_others and hook != reseed)
     return found
 
 
