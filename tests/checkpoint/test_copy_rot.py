@@ -24,15 +24,20 @@ from tidepool.checkpoint.store import CopyStore
 from tidepool.model.errors import TidepoolError
 
 STATE = noise(MIB)
+PACK_HEAD = 24  # bytes
 
 
-def rot(top, page):
+def place_of(top, page):
     [(path, offset)] = [
         (path, offset)
         for path in top.glob("jobs/*/*")
         if (offset := path.read_bytes().find(STATE[page * PAGE :][:PAGE])) >= 0
     ]
-    flip(path, offset)
+    return path, offset
+
+
+def rot(top, page):
+    flip(*place_of(top, page))
 
 
 def saves(runner, work):
@@ -56,6 +61,21 @@ def test_a_holder_vouches_for_nothing_that_rests_on_rot_however_fresh(runner, wo
     assert "checkpoint 2 of job 7" in named
     push(runner, holder, third)
     assert describe(restored(holder, third, tmp_path)) == describe(work)
+
+
+@pytest.mark.parametrize("fault", ["zeros", "zeros since a restart", "another pack"])
+def test_nor_on_a_write_that_was_lost_or_misplaced(runner, work, tmp_path, fault):
+    holder, made = CopyStore(tmp_path / "holder", 2**40), saves(runner, work)
+    push(runner, holder, first := next(made))
+    if fault.endswith("restart"):  # so it has no sums
+        holder = CopyStore(tmp_path / "holder", 2**40)
+        assert holder.verify(JOB, first)
+    push(runner, holder, next(made))
+    (path, start), (_, stop) = place_of(tmp_path / "holder", 64), place_of(tmp_path / "holder", 96)
+    start, stop = start - PACK_HEAD, stop - PACK_HEAD
+    write_at(path, stop, path.read_bytes()[start:stop] if fault == "another pack" else bytes(stop - start))
+    assert attempt(runner, holder, next(made))[2] is not None
+    assert holder.versions(JOB) == ()
 
 
 def test_shared_blocks_are_read_past_the_page_cache_at_every_save(

@@ -291,6 +291,9 @@ int64_t list_digests(const void *key, const uint8_t *in, size_t in_size, const u
         memcpy(digests + found, in + at, sizeof *digests);
         Print digest = key ? digest_of(key, in + at, size) : digests[found];
         if (memcmp(&digest, digests + found++, sizeof digest)) return -1;
+        Head head;
+        memcpy(&head, in + at, sizeof head);
+        if (!head.count || head.count != (addresses[i] >> 7 & 127)) return -1; /* the digest of zeros is zeros */
     }
     return found;
 }

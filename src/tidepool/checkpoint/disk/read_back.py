@@ -52,8 +52,8 @@ class ReadBack:
         with self._lock:
             self._summed_pages[groups[groups < len(self._sums)]] = 0
 
-    def check_sums(self, disk: PageFile, groups: Array) -> Array:
-        """Reads those groups, which the caller has claims in. Returns the ones that it found right.
+    def check_sums(self, disk: PageFile, groups: Array) -> tuple[Array, Array]:
+        """Reads those groups, which the caller has claims in. Returns the right ones, and the wrong.
 
         One that is wrong proves nothing, as the page that has rotted may be one that nobody needs.
         """
@@ -70,8 +70,7 @@ class ReadBack:
                 pages = disk.read(slots[summed], buffer)
                 _add_to(found, np.empty(len(slots), np.uint8), np.flatnonzero(summed), pages)
                 is_right[some] = found == sums[some]
-        right: Array = groups[is_right]
-        return right
+        return groups[is_right], groups[~is_right]
 
     def _reach(self, needed: int) -> None:
         if needed > len(self._sums):

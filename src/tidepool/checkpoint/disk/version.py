@@ -124,6 +124,7 @@ class Lease:
         """Reads the wanted addresses from the disk itself, and raises `BadCopy` unless they are right.
 
         What has no sum is checked against its digest, and if it `unpacks` against the manifest too.
+        A wrong sum calls for the manifest in any case, since a lost write may leave an older pack intact.
         """
         spans = [
             (span, (its := table.addresses[span]).astype(bool) & is_wanted(its)) for span in _spans(table)
@@ -136,7 +137,8 @@ class Lease:
             return
         needed, buffer = np.unique(np.concatenate(groups)), aligned_pages(READ_PAGES + BLOCK_PAGES)
         with closing(self.file.uncached()) as disk:
-            doubted = np.setdiff1d(needed, self.heaps.disk.read_back.check_sums(disk, needed), True)
+            right, wrong = self.heaps.disk.read_back.check_sums(disk, needed)
+            doubted = np.setdiff1d(needed, right, True)
             for span, wanted in spans if len(doubted) else ():
                 addresses = table.addresses[span][wanted]
                 starts = packs.offsets(addresses)
@@ -147,7 +149,7 @@ class Lease:
                 for rows in batches_of(manifest, np.flatnonzero(wanted.any(axis=1)) + span.start):
                     with _suspecting(addresses := table.addresses[rows][manifest.present(rows)]):
                         (found := disk.read_packs(addresses)).check()
-                        if unpacks or not packs.counts(addresses).all():
+                        if unpacks or len(wrong) or not packs.counts(addresses).all():
                             manifest.check(rows, found.unpack(buffer))
 
 
