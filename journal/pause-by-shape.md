@@ -116,6 +116,7 @@ That alone is the gain in the row *Reading the pages*. A save of the plain shape
 | Mark a block only once a capture has found it unchanged | A write to a marked page is a fault, which [costs the job 0.3 s a GB](one-pass.md#tracking-writes-against-scanning). A job that changes everything would pay that at each save, for nothing. |
 | But mark all at an instance's first capture | The second is then short too. It adds about 70 ms to the first, and that 0.3 s a GB once. |
 | Only in mappings that can have no huge pages | A write splits a marked huge page, and marks keep the kernel from joining small ones. We judged that this could cost a job more than all its pauses, and did not measure it. So numpy's large arrays gain nothing, nor does any job where huge pages are on for all, as on Debian. |
+| Register a mapping's neighbours with it | At first we did not, and a range that was reserved, taken up by `mprotect` and then moved by `mremap` failed. |
 | Clear a mapping's marks when it is registered | Before Linux 6.13, as we read its history, `mremap` leaves marks that no write takes off. We had no such kernel to try. |
 | A capture believes marks only back to the last one that was sealed | Pages that workers share are marked at every dump, sealed or not. |
 

@@ -97,12 +97,9 @@ class WriteWatch:
         """
         if name in self._watches and len(quiet):
             mappings = _mappings(space, _WATCHABLE | Flag.SMALL)
+            quiet = common(quiet, mappings[np.diff(mappings)[:, 0] >= _LEAST_MAPPING])
             with self._forgetting_on_failure(name):
-                space.protect(
-                    self._register(
-                        name, mappings[np.diff(mappings)[:, 0] >= _LEAST_MAPPING], quiet, no_spans()
-                    )
-                )
+                space.protect(self._register(name, mappings, quiet, no_spans()))
 
     def close(self) -> None:
         watches, self._watches, self._shares = self._watches, {}, {}
@@ -120,12 +117,14 @@ class WriteWatch:
                 os.close(self._watches.pop(name))
 
     def _register(self, name: str, mappings: Spans, pages: Spans, overwritten: Spans) -> Spans:
-        """Returns the pages that can now be marked. A mapping is registered whole, or it would be split.
+        """Returns the pages that can now be marked.
 
+        A mapping is registered whole and with its neighbours, or the kernel could not join them later.
         Some kernels leave dead marks on one that has moved. Those go, but for any that will be `overwritten`.
         """
-        mappings, known = mappings[meet(mappings, pages)], self._registered.get(name, no_spans())
-        new = mappings[~meet(mappings, known)]
+        stretches, known = union([mappings]), self._registered.get(name, no_spans())
+        mappings = mappings[meet(mappings, stretches[meet(stretches, pages)])]
+        new = union([mappings[~meet(mappings, known)]])
         for start, stop in (new * PAGE).tolist():
             fcntl.ioctl(self._watches[name], _REGISTER, struct.pack("4Q", start, stop - start, _WRITES, 0))
         if self.since:
