@@ -40,7 +40,7 @@ CRIU has each process that shares 2 MiB make a `userfaultfd`. A share is kept on
 
 Sets of pages are now spans, so a worker that only borrows costs no array of its pages. Shared zeros were read from every worker twice, and are now remembered like any share.
 
-The job can feel two things. Its own `userfaultfd` cannot register a mapping that ours has, though a job with one is declined anyway. And the kernel does not join such a mapping with a new neighbour.
+The job can feel two things. It gets no `userfaultfd` of its own, since it [could set our marks](bugs/9801-a-job-can-set-the-marks.md) with one. And the kernel [does not join](bugs/9802-a-watched-mapping-joins-no-new-one.md) such a mapping with a new neighbour.
 
 ## Many processes
 CRIU makes 430 calls for a process, and the two wake each other about 22 times. Most of the time went on waking another CPU, which is slow in a VM.

@@ -84,6 +84,41 @@ async def test_it_misses_no_change(start, tmp_path, seed):
     assert sum(unread[2:]) > 4 * unread[1]
 
 
+async def test_a_job_cannot_put_a_mark_back(start):
+    program = """
+import errno, fcntl, struct
+put(at := new(64 * MIB), b"x" * 64 * MIB)
+def answers():
+    yield libc.syscall(323, 1, 0, 0, 0, 0, L(0)) < 0 and ctypes.get_errno()  # userfaultfd
+    marking = struct.pack("12Q", 96, 1, at, at + MIB, *[0] * 8)  # for PAGEMAP_SCAN
+    try: fcntl.ioctl(os.open("/proc/self/pagemap", 0), 0xC0606610, marking)
+    except OSError as error: yield error.errno
+for _ in "12": print(*map(errno.errorcode.get, answers())), move()
+"""
+    job = await start(python=TOOLS + program)
+    while await job.at_move():
+        job.sandbox.set_due(True)
+        assert any(each.writes for each in (await job.sandbox.freeze()).virtual_files.values())
+        await job.sandbox.resume()
+        await job.restore(await job.save())
+        job.go_on()
+    assert (await job.finish()).stdout == "ENOSYS ENOTTY\n" * 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="9802: a watched mapping joins no new one")
+async def test_a_mapping_that_is_mended_after_a_snapshot_can_be_resized(start):
+    program = """
+put(at := new(64 * MIB), b"x" * 64 * MIB), move()
+libc.mmap(L(at + MIB), L(MIB), 3, PRIVATE | 0x10, -1, L(0))
+print(libc.mremap(L(at), L(64 * MIB), L(128 * MIB), 1) != -1)
+"""
+    job = await start(python=TOOLS + program)
+    assert await job.at_move()
+    await job.rehearse()
+    job.go_on()
+    assert (await job.finish()).stdout == "True\n"
+
+
 @pytest.mark.parametrize(("changed", "least", "most"), [(0, 0, 32), (96, 88, 112)])
 async def test_the_memory_for_a_second_capture_is_what_it_will_need(start, tmp_path, changed, least, most):
     program = f"put(at := new(96 * MIB), b'x' * 96 * MIB), move(), put(at, b'y' * {changed} * MIB), move()"
