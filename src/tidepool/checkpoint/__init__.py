@@ -2,7 +2,7 @@
 
 Start at `store.CopyStore` and `transfer`. Importing those two does not import numpy.
 
-    a capture   capture/, whose snapshot is lent to the store
+    a capture   capture/, which keeps its pages and lends them to the store
     a push      transfer -> exchange -> wire/ -> the other host's disk/
     a restore   store -> restore/
 

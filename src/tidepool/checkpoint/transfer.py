@@ -1,4 +1,4 @@
-"""Moves one version between two stores, over any pipe. The conversation is set out in `messages`.
+"""Moves one version between two stores, over any pipe. `wire/messages.py` sets out the conversation.
 
 Each end does its disk and CPU work on a thread of its own, one step at a time. So when it is cancelled,
 its clean-up simply waits in line behind the step that is running. That thread also moves the frames.

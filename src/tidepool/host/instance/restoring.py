@@ -1,4 +1,4 @@
-"""Hands a saved or an exported checkpoint to the job's driver, which makes the directory from it."""
+"""Hands a saved checkpoint, a draft or an export to the job's driver, which makes the directory from it."""
 
 import asyncio
 from collections.abc import Awaitable, Callable, Iterator
