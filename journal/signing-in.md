@@ -30,3 +30,10 @@ The tests' own provider passed at once. `python -m drills.sign_in`, with npm's `
 - Reading its defaults showed that a conforming provider puts only the subject in the ID token. The broker now asks the provider for the rest with the access token, and requires the same subject.
 
 No commercial provider, and no provider over real TLS, was tried.
+
+## A second tester
+
+Odd claims, addresses and client files on a pool of three brokers found four faults, now mended. A `groups` claim of `null` kept the user in a group that the provider had taken her out of. A provider's new key under the old key's id was refused for five minutes, since only an unknown id had the keys read again.
+`login` replaced an administrator's file if that had an expiry, and refused an empty one.
+
+Left as it is: an ID token that is shown again within its ten minutes brings back the same client file, even after `revoke --user`. Whoever has it could sign in anyway, and a list of spent ones would have to live in the ledger.

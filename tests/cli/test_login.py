@@ -1,5 +1,6 @@
 """Signing in to a real pool, through a small provider that signs whatever a test gives it."""
 
+import asyncio
 import json
 import stat
 import threading
@@ -10,16 +11,19 @@ import jwt
 import pytest
 from cryptography.hazmat.primitives.asymmetric import ec
 
+from tidepool.broker import providers
 from tidepool.client import Client, Code, TidepoolError
 from tidepool.client.config import ClientConfig
 from tidepool.client.sign_in import Doorway
 from tidepool.model.sign_in import Provider, SignIn, pool_code
 
 KEY, OTHER_KEY = (ec.generate_private_key(ec.SECP256R1()) for _ in range(2))
+NULL = object()  # as a claim, where None leaves it out
 
 
 class Issuer(ThreadingHTTPServer):
     answers = ()  # of the token endpoint, in turn
+    published = KEY
 
     @property
     def url(self):
@@ -29,6 +33,7 @@ class Issuer(ThreadingHTTPServer):
         now = time.time() - age
         usual = {"iss": self.url, "aud": "pool", "sub": "1", "iat": now, "exp": now + 3600}
         claims = {k: v for k, v in (usual | {"email": "Ada@north.edu"} | claims).items() if v is not None}
+        claims = {k: None if v is NULL else v for k, v in claims.items()}
         return jwt.encode(claims, key and jwt.Key.load(key, algorithm), algorithm, {"kid": "one"})
 
 
@@ -38,7 +43,8 @@ class Handler(BaseHTTPRequestHandler):
         if self.path == "/me":
             subject = self.headers["Authorization"].removeprefix("Bearer ")
             return self.answer({"sub": subject, "email": f"user{subject}@north.edu", "groups": ["Art"]})
-        key = jwt.algorithms.ECAlgorithm.to_jwk(KEY.public_key(), as_dict=True) | {"kid": "one"}
+        key = jwt.algorithms.ECAlgorithm.to_jwk(self.server.published.public_key(), as_dict=True)
+        key["kid"] = "one"
         endpoints = {"token_endpoint": f"{url}/token", "device_authorization_endpoint": f"{url}/device"}
         endpoints["userinfo_endpoint"] = f"{url}/me"
         return self.answer(
@@ -160,6 +166,8 @@ def test_the_group_follows_the_claim_and_a_repeat_gives_the_same_token(issuer, d
     for said, group in (
         (["staff", "art", "physics", 7], "Physics"),
         ("Art", "Art"),
+        (NULL, ""),
+        ("Art", "Art"),
         (["staff"], ""),
         (None, ""),
     ):
@@ -178,3 +186,30 @@ def test_claims_that_the_token_lacks_are_asked_for_and_must_be_the_same_user_s(i
     assert (done.user, done.group) == ("user1@north.edu", "Art")
     with pytest.raises(TidepoolError, match="two users"):
         door.enter(SignIn("north.edu", issuer.token(email=None), "2"))
+
+
+def test_an_administrator_s_file_is_kept_and_an_empty_one_replaced(run, issuer, config, tmp_path):
+    file, words = (
+        tmp_path / "client.toml",
+        (f"{config.brokers[0]}/{pool_code(config.ca)}.", "--domain=north.edu"),
+    )
+    file.write_text(own := run("token", "user", "boss@north.edu", "--admin", "--expires", "90d").stdout)
+    issuer.answers = [{"id_token": issuer.token()}]
+    assert "administrator's" in run("login", *words, config=file, check=False).stderr
+    assert file.read_text() == own
+    file.write_text("")
+    assert "You are ada@north.edu" in run("login", *words, config=file).stdout
+
+
+def test_a_new_key_under_the_old_id_counts_and_the_old_key_no_longer_does(issuer, monkeypatch):
+    verifier, provider = providers.Verifier(), Provider("north.edu", issuer.url, "pool")
+    monkeypatch.setattr(providers, "ASK_AGAIN_SECONDS", 0)
+
+    async def change():
+        await verifier.claims(provider, SignIn("north.edu", issuer.token()))
+        monkeypatch.setattr(issuer, "published", OTHER_KEY)
+        assert (await verifier.claims(provider, SignIn("north.edu", issuer.token(OTHER_KEY))))["sub"] == "1"
+        with pytest.raises(TidepoolError, match="no key"):
+            await verifier.claims(provider, SignIn("north.edu", issuer.token()))
+
+    asyncio.run(change())

@@ -2,6 +2,7 @@
 
 import asyncio
 import time
+from contextlib import suppress
 from math import inf
 from typing import Any, NamedTuple, TypeVar
 
@@ -53,8 +54,7 @@ class Verifier:
 
     async def claims(self, provider: Provider, shown: SignIn) -> dict[str, Any]:
         """Many providers put only the subject in an ID token, and give the rest when asked."""
-        claims = await self._verify(provider, shown.id_token)
-        userinfo = (await self._known(provider.issuer, KEEP_KEYS_SECONDS)).userinfo
+        claims, userinfo = await self._verify(provider, shown.id_token)
         if {provider.user_claim, provider.groups_claim} <= claims.keys() or not (
             userinfo and shown.access_token
         ):
@@ -64,42 +64,21 @@ class Verifier:
             raise TidepoolError(Code.UNAUTHENTICATED, "That sign-in is refused: its tokens are of two users.")
         return claims | more
 
-    async def _verify(self, provider: Provider, id_token: str) -> dict[str, Any]:
+    async def _verify(self, provider: Provider, id_token: str) -> tuple[dict[str, Any], str]:
+        """Also returns where to ask for more claims."""
         import jwt  # only now, as most pools never need it
 
         try:
-            header = jwt.get_unverified_header(id_token)
-            if (algorithm := header.get("alg")) not in _ALGORITHMS:
-                raise jwt.InvalidAlgorithmError("it is not signed with a public key")
-            key = await self._key(provider.issuer, header.get("kid"))
-            if key is None or key.get("alg", algorithm) != algorithm:
-                raise jwt.InvalidSignatureError("the provider has no such key")
-            claims: dict[str, Any] = jwt.decode(
-                id_token,
-                jwt.PyJWK(key, algorithm),
-                [algorithm],
-                {"require": ["exp", "iat", "sub"]},
-                audience=provider.client_id,
-                issuer=provider.issuer,
-                leeway=CLOCK_SECONDS,
-            )
-            if claims.get("azp", provider.client_id) != provider.client_id:
-                raise jwt.InvalidAudienceError("it was given to another program")
-            if time.time() > int(claims["iat"]) + FRESH_SECONDS:
-                raise jwt.ExpiredSignatureError("it is over ten minutes old")
+            for age in (KEEP_KEYS_SECONDS, ASK_AGAIN_SECONDS):  # a new key may have the old one's id, or none
+                known = await self._known(provider.issuer, age)
+                with suppress(jwt.InvalidSignatureError):
+                    return _claims_in(id_token, provider, known), known.userinfo
+            if known.trouble:
+                raise TidepoolError(known.trouble.code, known.trouble.message)
+            raise jwt.InvalidSignatureError("no key of the provider's has signed it")
         except (jwt.PyJWTError, ValueError, TypeError) as error:
-            raise TidepoolError(
-                Code.UNAUTHENTICATED, f"That sign-in is refused: {str(error)[:200]}."
-            ) from None
-        return claims
-
-    async def _key(self, issuer: str, key_id: object) -> dict[str, Any] | None:
-        for age in (KEEP_KEYS_SECONDS, ASK_AGAIN_SECONDS):
-            if key := (known := await self._known(issuer, age)).key(key_id):
-                return key
-        if known.trouble:
-            raise TidepoolError(known.trouble.code, known.trouble.message)
-        return None
+            why = str(error)[:200].rstrip(".")
+            raise TidepoolError(Code.UNAUTHENTICATED, f"That sign-in is refused: {why}.") from None
 
     async def _known(self, issuer: str, age: float) -> _Known:
         at, fetch = self._fetches.get(issuer, (-inf, None))
@@ -107,6 +86,30 @@ class Verifier:
             fetch = asyncio.create_task(_fetch(issuer))
             self._fetches[issuer] = time.monotonic(), fetch
         return await asyncio.shield(fetch)  # other requests may be waiting for it
+
+
+def _claims_in(id_token: str, provider: Provider, known: _Known) -> dict[str, Any]:
+    import jwt
+
+    header = jwt.get_unverified_header(id_token)
+    if (algorithm := header.get("alg")) not in _ALGORITHMS:
+        raise jwt.InvalidAlgorithmError("it is not signed with a public key")
+    if (key := known.key(header.get("kid"))) is None or key.get("alg", algorithm) != algorithm:
+        raise jwt.InvalidSignatureError
+    claims: dict[str, Any] = jwt.decode(
+        id_token,
+        jwt.PyJWK(key, algorithm),
+        [algorithm],
+        {"require": ["exp", "iat", "sub"]},
+        audience=provider.client_id,
+        issuer=provider.issuer,
+        leeway=CLOCK_SECONDS,
+    )
+    if claims.get("azp", provider.client_id) != provider.client_id:
+        raise jwt.InvalidAudienceError("it was given to another program")
+    if time.time() > int(claims["iat"]) + FRESH_SECONDS:
+        raise jwt.ExpiredSignatureError("it is over ten minutes old")
+    return claims
 
 
 async def _fetch(issuer: str) -> _Known:

@@ -24,9 +24,9 @@ def login(address: str, domain: str | None) -> None:
 
     ADDRESS is the HOST:PORT/CODE that your administrator has published. Later on, HOST:PORT is enough.
     """
-    broker, _, code = address.removeprefix("https://").partition("/")
+    broker, _, code = address.strip(" .").removeprefix("https://").partition("/")
     broker, file = checked_address(broker), client_file(None)
-    earlier = ClientConfig.load(file) if file.exists() else None
+    earlier = ClientConfig.load(file) if file.exists() and file.stat().st_size else None
     ca = _authority(broker, code.strip("/").lower(), earlier)
     if earlier:
         _require_replaceable(file, replace(earlier, brokers=(broker,)), ca)
@@ -67,19 +67,20 @@ def _authority(broker: str, code: str, earlier: ClientConfig | None) -> str:
 
 
 def _require_replaceable(file: Path, earlier: ClientConfig, ca: str) -> None:
-    """Nobody could get back the token of another pool, or one that never expires."""
-    if pool_code(earlier.ca) != pool_code(ca) or _is_lasting(earlier):
+    """No sign-in could bring such a token back."""
+    if pool_code(earlier.ca) != pool_code(ca) or _is_precious(earlier):
         raise TidepoolError(
             Code.CONFLICT,
-            f"{file} is for another pool, or has a token that never expires. Move it aside, or name a new "
-            "file in TIDEPOOL_CONFIG.",
+            f"{file} is another pool's or an administrator's, or has a token that never expires. Move it "
+            "aside, or name a new file in TIDEPOOL_CONFIG.",
         )
 
 
-def _is_lasting(config: ClientConfig) -> bool:
+def _is_precious(config: ClientConfig) -> bool:
     try:
         with Client(config) as client:
-            return not ((token := client.me().token) and token.expires_at)
+            me = client.me()
+            return me.admin or not (me.token and me.token.expires_at)
     except TidepoolError as error:
         if error.code is not Code.UNAUTHENTICATED:
             raise

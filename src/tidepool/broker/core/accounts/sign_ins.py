@@ -1,5 +1,6 @@
 """The providers that may vouch for users, and what a verified sign-in gives."""
 
+import re
 from collections.abc import Mapping
 
 from msgspec.structs import replace
@@ -12,7 +13,7 @@ from tidepool.broker.core.schema import LedgerRows, Table
 from tidepool.broker.signer import Signer
 from tidepool.model.access import Act, hash_token
 from tidepool.model.errors import Code, TidepoolError
-from tidepool.model.ids import GroupName, UserName
+from tidepool.model.ids import USER_PATTERN, GroupName, UserName
 from tidepool.model.limits import check_range, is_group_name, user_name
 from tidepool.model.sign_in import MAX_PROVIDERS, Provider, Providers, SignedIn
 from tidepool.model.views import UserRequest
@@ -40,12 +41,14 @@ class SignIns:
         return Providers(tuple(provider for _, provider in sorted(self._providers.items())))
 
     def provider(self, domain: str) -> Provider:
-        if (found := self._providers.get(domain.lower())) is None:
+        if (found := self._providers.get(domain.removeprefix("@").lower())) is None:
             raise TidepoolError(Code.NOT_FOUND, f"This pool has no provider for {domain[:80]!r}.")
         return found
 
     def add(self, provider: Provider) -> Providers:
-        domain = user_name(f"someone@{provider.domain.removeprefix('@')}").partition("@")[2]
+        domain = provider.domain.removeprefix("@").lower()
+        if not re.match(USER_PATTERN, f"someone@{domain}"):
+            raise TidepoolError(Code.INVALID, f"{domain[:80]!r} is not a mail domain, such as north.edu.")
         provider = replace(provider, domain=domain, groups=tuple(map(self._groups.named, provider.groups)))
         check_range("the number of providers", len({*self._providers, domain}), 1, MAX_PROVIDERS)
         if self._providers.get(domain) != provider:
@@ -96,8 +99,8 @@ class SignIns:
 
     def _group_in(self, provider: Provider, claims: Mapping[str, object]) -> GroupName | None:
         """None, which changes nothing, if the provider says nothing of groups and the pool expects none."""
-        said = claims.get(provider.groups_claim, [] if provider.groups else None)
-        if said is None:
+        said = claims.get(provider.groups_claim)
+        if said is None and not provider.groups:
             return None
         texts = (
             each.removeprefix("/")
