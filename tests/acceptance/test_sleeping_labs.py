@@ -1,5 +1,6 @@
 """Hosts that sleep are woken for the jobs that need them."""
 
+import asyncio
 import csv
 import io
 import json
@@ -7,6 +8,9 @@ import subprocess
 import sys
 
 import pytest
+
+from tidepool.host.lending.waking import Caller
+from tidepool.model.host_messages import Sleeper, WakeHosts
 
 BROADCAST = """
 import asyncio, socket, subprocess
@@ -45,6 +49,16 @@ def test_a_sleeping_lab_is_woken_for_a_stranded_job(up, tmp_path):
     assert float(rows[0]["kwh"]) == pytest.approx(9 * float(rows[0]["slot_hours"]), abs=0.01)
     assert float(rows[0]["kwh"]) > 0
     assert "KWH" in world.run("usage", "--by", "lab").stdout
+
+
+@pytest.mark.parametrize(
+    ("command", "why"),
+    [("seq 9999 >&2; echo no route >&2; exit 3", "no route"), ("Wake-on-LAN", "an Ethernet card")],
+)
+def test_a_failure_to_wake_is_logged_with_its_cause(caplog, command, why):
+    asyncio.run(Caller(None, runs_commands=True).obey(WakeHosts("lab", command, (Sleeper("asleep", ()),))))
+    assert why in caplog.text
+    assert len(caplog.text) < 1000
 
 
 def test_wake_on_lan_reaches_the_wire():

@@ -8,6 +8,7 @@ import signal
 import socket
 import struct
 import subprocess
+import tempfile
 import time
 from contextlib import suppress
 from math import inf
@@ -21,6 +22,7 @@ from tidepool.tasks import in_thread
 log = logging.getLogger(__name__)
 
 COMMAND_SECONDS = 30.0
+SHOWN_BYTES = 300  # the last of a failed command's stderr
 _SIOCGIFHWADDR = 0x8927
 _ETHERNET = 1
 _DISCARD_PORT = 9
@@ -58,10 +60,11 @@ class Caller:
     async def _wake(self, order: WakeHosts, sleeper: Sleeper) -> None:
         log.info("Waking %s", sleeper.name)
         try:
-            if order.command == WAKE_ON_LAN:
+            if order.command.strip().lower() == WAKE_ON_LAN:
                 self._broadcast(sleeper)
             elif self._runs_commands:
-                await _run(order, sleeper)
+                with tempfile.TemporaryFile() as errors:
+                    await _run(order, sleeper, errors.fileno())
             else:
                 raise ValueError("this host has `run_wake_command = false`")
         except (OSError, ValueError) as error:
@@ -78,7 +81,7 @@ class Caller:
                 sender.sendto(packet, ("<broadcast>", _DISCARD_PORT))
 
 
-async def _run(order: WakeHosts, sleeper: Sleeper) -> None:
+async def _run(order: WakeHosts, sleeper: Sleeper, errors: int) -> None:
     """The names go in variables, so that no shell reads them as code."""
     variables = {
         "TIDEPOOL_HOST": sleeper.name,
@@ -92,7 +95,7 @@ async def _run(order: WakeHosts, sleeper: Sleeper) -> None:
         env=os.environ | variables,
         stdin=null,
         stdout=null,
-        stderr=null,
+        stderr=errors,
         cwd="/",
         process_group=0,
     )
@@ -107,4 +110,7 @@ async def _run(order: WakeHosts, sleeper: Sleeper) -> None:
         await in_thread(process.wait)
         raise ValueError(f"the wake_command did not end within {COMMAND_SECONDS:g} s")
     if process.returncode:
-        raise ValueError(f"the wake_command exited with {process.returncode}")
+        said = os.pread(errors, SHOWN_BYTES, max(0, os.fstat(errors).st_size - SHOWN_BYTES))
+        raise ValueError(
+            f"the wake_command exited with {process.returncode}: {said.decode(errors='replace').strip()!r}"
+        )
