@@ -20,6 +20,7 @@ RELEASES = {
 SITES = [f"{campus}-site" for campus in CAMPUSES]
 HOSTS = [f"{lab}-host1" for labs in LABS.values() for lab in labs]
 NEEDS_RECOVERY = "No controller knows of them all"
+MAY_HAVE_JOINED = "a host that has joined since may have a later save"
 
 
 @dataclass(frozen=True)
@@ -188,7 +189,8 @@ def restore(pool: Machines, users: Users, *, salvages: bool, is_too_old: bool = 
         if needs_recovery or is_too_old:  # in both cases the manual has users release their jobs
             pool.wait_for_brokers()
             for job in json.loads(pool.step("status", "--state", "held", "--json")):
-                pool.step("release", job["id"])
+                if needs_recovery or MAY_HAVE_JOINED in job["reason"]:  # any other hold is judged at the end
+                    pool.step("release", job["id"])
             pool.insist(pool.backlog.release)
         pool.wait_for_brokers()
         add_brokers(pool, 2)
