@@ -33,3 +33,9 @@ A thief of a plain backup has three things, and changing fewer than all would on
 | One broker's key | Revoking and joining again, which works today. |
 
 The second is the hard part: old signatures must stay good for what was really issued before the change, and for nothing that the thief signs afterwards. Nothing records which is which.
+
+## A second tester
+
+**`rotate` could erase the only whole backup.** A run was killed after a change of key, and the key was changed again. The unfinished `latest` was under another key, so it took the place of `previous`. An unfinished backup is now erased instead.
+
+A refused `backup encrypt` left a new key that opened nothing, a key saved as UTF-16 was not found, and of two keys in one file the first was taken in silence. A full disk, and a lost or flipped `encrypted`, `format` or `pool`, were handled rightly.

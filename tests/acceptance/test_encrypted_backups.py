@@ -3,6 +3,7 @@
 import random
 import shutil
 
+from tidepool.broker.backup.folder import BackupFolder
 from tidepool.client import JobSpec
 from tidepool.node.folder import Folder
 
@@ -22,6 +23,8 @@ def test_it_hides_everything_is_mended_when_damaged_and_restores_whole(up, tmp_p
     world.run("backup", "encrypt", key)
     world.run("backup", "encrypt", key)
     assert "--replace" in world.run("backup", "encrypt", tmp_path / "other", check=False).stderr
+    assert not (tmp_path / "other").exists()
+    (tmp_path / "other").write_text(f"tidepool-backup-key-{'0' * 64}")
     assert "Name a new folder" in world.run("backup", "take", broker, backup, check=False).stderr
     assert "encrypted" in world.run("backup", "rotate", broker, backups).stdout
     world.run("backup", "verify", backups / "previous")
@@ -56,3 +59,21 @@ def test_it_hides_everything_is_mended_when_damaged_and_restores_whole(up, tmp_p
     world.run("fetch", job, tmp_path / "again")
     assert (tmp_path / "again/out").read_bytes() == data
     assert "encrypted" in world.run("backup", "take", broker, tmp_path / "next").stdout
+
+
+def test_a_change_of_key_after_an_unfinished_backup_keeps_the_last_whole_one(up, tmp_path):
+    world, backups, key = up(), tmp_path / "backups", tmp_path / "key"
+    broker = world.node(world.pool.nodes[0].name)
+    backups.mkdir()
+    world.run("backup", "encrypt", key)
+    world.run("backup", "rotate", broker, backups)
+    (backups / "latest").rename(backups / "previous")
+    BackupFolder(backups / "latest", key=bytes(32)).prepare()  # all that a killed run has left
+    world.run("backup", "encrypt", tmp_path / "new", "--replace")
+    world.run("backup", "rotate", broker, backups)
+
+    key.write_text(f"Clé de mai\n{key.read_text()}", "utf-16", newline="\r\n")
+    world.run("backup", "verify", backups / "previous", "--key", key)
+    world.run("backup", "verify", backups / "latest", "--key", tmp_path / "new")
+    key.write_text(key.read_text("utf-16") + (tmp_path / "new").read_text())
+    assert "several keys" in world.run("backup", "encrypt", key, "--replace", check=False).stderr

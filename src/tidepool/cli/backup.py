@@ -36,9 +36,14 @@ _KEY_PREFIX = "tidepool-backup-key-"
 
 
 def _read_key(file: Path) -> bytes:
-    if not (found := re.search(rf"{_KEY_PREFIX}([0-9a-f]{{64}})\b", file.read_text(errors="replace"))):
-        raise TidepoolError(Code.INVALID, f"{file} has no key, as `tidepool backup encrypt` writes one.")
-    return bytes.fromhex(found[1])
+    """Only its ASCII matters, which PowerShell writes as UTF-16."""
+    text = file.read_bytes().replace(b"\0", b"").decode("latin-1").lower()
+    found = set(re.findall(rf"{_KEY_PREFIX}([0-9a-f]{{64}})\b", text))
+    if len(found) > 1:
+        raise TidepoolError(Code.INVALID, f"{file} has several keys. Give a file with only one.")
+    if not found:
+        raise TidepoolError(Code.INVALID, f"{file} has no key: one line of {_KEY_PREFIX} and 64 characters.")
+    return bytes.fromhex(found.pop())
 
 
 @click.group()
@@ -58,10 +63,15 @@ def encrypt(file: Path, replace: bool) -> None:
     Keep FILE apart from the backups and the brokers. No backup can be restored without it.
     """
     admin = connect().admin
-    if not file.exists():  # first, so that the pool never has a key that nobody else does
+    if is_new := not file.exists():  # first, so that the pool never has a key that nobody else does
         with writing_in(file.parent):
             write_file(file, f"{_KEY_PREFIX}{secrets.token_hex(BACKUP_KEY_BYTES)}\n".encode())
-    admin.set_backup_key(_read_key(file), replace=replace)
+    try:
+        admin.set_backup_key(_read_key(file), replace=replace)
+    except TidepoolError as error:
+        if is_new and error.code in (Code.CONFLICT, Code.FORBIDDEN):
+            file.unlink()  # or it might be kept in place of the real one
+        raise
     click.echo(
         f"Backups are now encrypted under the key in {file}. Keep that safe, and elsewhere. Once there is a "
         "new backup, erase the earlier ones."
@@ -107,8 +117,8 @@ def rotate(directory: Path, backups: Path) -> None:
         try:
             _take(broker, backups / LATEST, reserve=reserve)
         except HasMore:
-            note(f"The last backup cannot be brought up to date. It is kept as {backups / PREVIOUS}.")
-            begin_anew(backups)
+            if begin_anew(backups):
+                note(f"The last backup cannot be brought up to date. It is kept as {backups / PREVIOUS}.")
         except DamagedBackup:
             note(f"Warning: The last backup was damaged, and is taken again. Check the disk of {backups}.")
             BackupFolder(backups / LATEST).discard_ledger()

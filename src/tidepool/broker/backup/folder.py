@@ -155,8 +155,12 @@ class BackupFolder:
         return False
 
     @property
+    def has_ledger(self) -> bool:
+        return self._pool.exists()
+
+    @property
     def is_complete(self) -> bool:
-        return self._format.exists() and self._pool.exists()
+        return self._format.exists() and self.has_ledger
 
     def read(self) -> Backup:
         if not self.is_complete:

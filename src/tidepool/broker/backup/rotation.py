@@ -3,6 +3,7 @@
 import shutil
 from pathlib import Path
 
+from tidepool.broker.backup.folder import BackupFolder
 from tidepool.durable import sync_directory
 
 LATEST, PREVIOUS, _DISCARDED = "latest", "previous", "discarded"
@@ -15,12 +16,14 @@ def reserve_for(backups: Path, data: Path) -> int:
     return int(shutil.disk_usage(backups).total * FREE_SHARE) if is_shared else 0
 
 
-def begin_anew(backups: Path) -> None:
-    """Keeps the latest as the previous one, as it has something that the pool has lost."""
-    discarded = backups / _DISCARDED
+def begin_anew(backups: Path) -> bool:
+    """Returns whether the latest has become the previous one. If it was never finished, it is erased."""
+    discarded, is_kept = backups / _DISCARDED, BackupFolder(backups / LATEST).has_ledger
     shutil.rmtree(discarded, ignore_errors=True)
-    if (backups / PREVIOUS).exists():
-        (backups / PREVIOUS).rename(discarded)  # so that a crash leaves no half of it under that name
-    (backups / LATEST).rename(backups / PREVIOUS)
+    if (going := backups / (PREVIOUS if is_kept else LATEST)).exists():
+        going.rename(discarded)  # so that a crash leaves no half of it under that name
+    if is_kept:
+        (backups / LATEST).rename(backups / PREVIOUS)
     sync_directory(backups)
     shutil.rmtree(discarded, ignore_errors=True)
+    return is_kept
