@@ -1,6 +1,8 @@
 """Which calls of a batch go without a fork."""
 
 import pickle
+import subprocess
+import sys
 from collections import defaultdict
 
 import pytest
@@ -63,3 +65,10 @@ def test_only_new_built_in_values_are_plain_data():
     assert not is_plain_data(sent(print))
     assert not is_plain_data(sent(1, {"f": 1}))
     assert not is_plain_data(b"\x80\x04K\x01Q." + pickle.dumps({}))  # names a module's variable
+
+
+@pytest.mark.parametrize("adding", ["register_error('counting', lambda _: 0)", "register(lambda _: None)"])
+def test_a_librarys_codec_or_handler_of_errors_is_noticed(adding):
+    asking = "print(purity.has_only_pythons_codecs())"
+    program = f"import codecs, {is_pure.__module__} as purity; {asking}; codecs.{adding}; {asking}"
+    assert subprocess.check_output([sys.executable, "-c", program], text=True) == "True\nFalse\n"

@@ -72,6 +72,7 @@ class Isolation:
         if not (child := os.fork()):
             try:
                 os.setpgid(0, 0)
+                vars(threading.main_thread())["_native_id"] = threading.get_native_id()
                 for hooks, all_of_them in self._hooks:
                     hooks[:] = all_of_them
                 rest = pickle.dumps(work())

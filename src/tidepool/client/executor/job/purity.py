@@ -5,7 +5,10 @@ It holds if all that the call shares with others is immutable, and its code can 
 
 import builtins
 import cmath
+import codecs
 import dis
+import encodings
+import gc
 import io
 import math
 import pickle
@@ -51,6 +54,15 @@ def is_plain_data(pickled: bytes) -> bool:
         return not pickles.load()
     except (LookupError, pickle.UnpicklingError):
         return False
+
+
+def has_only_pythons_codecs() -> bool:
+    """Any function reaches a codec or a handler of errors by its name, and a library's may keep a state."""
+    strict, search = codecs.lookup_error("strict"), encodings.search_function
+    found = gc.get_referrers(strict, search)
+    handlers = [each for each in found if type(each) is dict and each.get("strict") is strict]
+    kinds = {type(handler) for each in handlers for handler in each.values()}
+    return kinds == {BuiltinFunctionType} and any(type(each) is list and each == [search] for each in found)
 
 
 def _reached_from(value: Any) -> Iterator[object]:

@@ -56,7 +56,8 @@ class _Process:
         self._function, settings, self._initializer, _ = self._load(parcel.function)
         apply_settings(settings)
         self._generators = generators.of_libraries(self._own)
-        self._is_pure = not self._initializer and purity.is_pure(self._function)
+        is_pure = not self._initializer and purity.is_pure(self._function)
+        self._is_pure = is_pure and purity.has_only_pythons_codecs()
 
     def is_harmless(self, call: _Call) -> bool:
         return self._is_pure and purity.is_plain_data(call.arguments)
