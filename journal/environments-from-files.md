@@ -47,3 +47,8 @@ A workflow with a script in the small environment and one in a container took 13
 
 No `.pyc` is made for wheels and `noarch` packages, since that takes the environment's own Python. They are compiled at each start.
 It has run only on Linux. Wine 8.0 cannot load current Rust extensions ([other systems](other-systems.md)).
+
+## Files as people write them
+
+A second tester wrote 30 by hand, against conda-forge and PyPI. One kind was misread in silence: a `pip:` at the top level, or a misspelt `channels` or `variables`, was ignored. Those are now refused, and other unknown keys still pass, as tools add their own.
+`conda list --export` and `-r file:more.txt` were refused, and now work. The builds in a plain `conda env export` from another system or channel are still refused, since another build is another program, but the error now says what to run.

@@ -130,6 +130,16 @@ def test_an_explicit_list_of_conda_packages_is_kept_to(packages, installed):
     assert (installed(listed, "e.linux-64.pin.txt") / "one").read_text() == "1.0"
 
 
+def test_conda_s_export_and_its_way_to_include_a_file_are_read(packages, installed, tmp_path):
+    packages.add_wheel("one", "1", {"one.py": "1"})
+    (tmp_path / "more.txt").write_text("one==1")
+    text = "name: x\nprefix: /x\ndependencies: [pip: ['-r file:more.txt']]"
+    assert (installed(text) / SITE / "one.py").read_text() == "1"
+    python = next(tmp_path.rglob("python-*.conda")).stem.replace("-", "=")
+    listed = f"# platform: linux-64\n{python}\none=1=pypi_0\n"
+    assert (installed(listed, "requirements.txt") / SITE / "one.py").read_text() == "1"
+
+
 def test_listed_hashes_are_checked(packages, make):
     digest = hashlib.sha256(packages.add_wheel("one", "1", {}).read_bytes()).hexdigest()
     assert make(f"one==1 \\\n  --hash=sha256:{digest}", "requirements.txt").bundle
@@ -150,6 +160,9 @@ def test_a_damaged_cache_is_made_afresh(packages, make, installed, tmp_path):
         ("", "names no package"),
         ("dependencies: [absent]", "absent"),
         ("dependencies: [python=2]", "python"),
+        ("dependencies: [python=3.11.5=h955ad1f_0]", "--from-history"),
+        ("dependencies: [python]\npip: [one]", "an item of `dependencies`"),
+        ("dependencies: [python]\nvaraibles: {A: b}", "mean `variables`"),
         ("dependencies: ['python >>> 3']", "names no conda package"),
         ("dependencies: [pip: [source]]", "source.*take such a package from conda-forge"),
         ("dependencies: [pip: [absent]]", "absent"),

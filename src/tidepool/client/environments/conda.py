@@ -17,10 +17,14 @@ import zstandard
 
 from tidepool.client.environments.layers import Member, command
 from tidepool.client.environments.packages import GLIBC, Package, finished, refusing
-from tidepool.client.environments.request import Request, refusal
+from tidepool.client.environments.request import Request, has_builds, refusal
 from tidepool.files.bundle import Entry, Kind
 
 _OLD_PLACEHOLDER = "/opt/anaconda1anaconda2anaconda3"
+_OWN_BUILDS = (
+    "It names builds, which may be of another system or of Anaconda's own channel. Write it again with "
+    "`conda env export --from-history`."
+)
 _PATHS, _LINK, _OLD_PATHS = "info/paths.json", "info/link.json", "info/has_prefix"
 
 
@@ -74,7 +78,10 @@ def solve(request: Request, architecture: str, earlier: list[Package], cache: Pa
                 return await by(rattler.ChannelPriority.Strict)
         return await by(rattler.ChannelPriority.Disabled)
 
-    records = sorted(finished(choose()), key=lambda each: each.name.normalized)
+    try:
+        records = sorted(finished(choose()), key=lambda each: each.name.normalized)
+    except exceptions.SolverError as error:
+        raise refusal(str(error).strip() + f"\n{_OWN_BUILDS}" * has_builds(request)) from None
     chosen = {
         each.name.normalized: Package(
             each.name.normalized, str(each.version), each.url, (each.sha256 or b"").hex(), each.to_json()

@@ -3,6 +3,7 @@
 import os
 import re
 import sys
+from difflib import get_close_matches
 from pathlib import Path
 from urllib.parse import unquote
 
@@ -18,6 +19,8 @@ _COMMENT = re.compile(r"(^|\s)#.*")
 _INCLUDE = re.compile(r"(?:-[rc]|--requirements?|--constraints?)[ =]*(.+)")
 _LOCAL = re.compile(r"(?:(?:-f|--find-links)[ =]*|[^@]*@ *)?(?:file:(?://)?)?([^;\[]+)")
 _CONDA_ADDRESS = re.compile(r"(.+)/(?:linux-64|noarch)/(.+)-(.+)-(.+)\.(?:conda|tar\.bz2)(?:#.*)?")
+_EXPORTED = re.compile(r"([\w.-]+)=([\w.+!]+)=([\w.+]+)")  # by conda, with its build
+_RELATIVE_URL = re.compile(r"^(-[rc] *)file:(?!/)")  # as in `-r file:more.txt`, which uv takes for /more.txt
 _SOURCE_CODE = re.compile(r"-e|--editable|\.\.?/?(\[|$)|([^@]*@ *)?(git|hg|svn|bzr)\+")
 NO_BUILDS = "Nothing is compiled for the hosts: take such a package from conda-forge, or name a wheel of it."
 
@@ -47,6 +50,8 @@ def read_request(file: Path) -> Request:
         _follow(request, request.pip, file.parent)
     elif "@EXPLICIT" in (lines := _lines_of(file.read_bytes())):
         request = _of_addresses(lines[lines.index("@EXPLICIT") + 1 :])
+    elif lines and all(map(_EXPORTED.fullmatch, lines)):
+        request = _of_export(lines)
     else:  # with this Python's version, since its pins were made for it, and an `Executor` needs it
         request = Request([_FORGE], ["python={}.{}".format(*sys.version_info)], [f"-r {file.as_uri()}"])
         _follow(request, [f"-r {file}"], file.parent)
@@ -65,6 +70,16 @@ def _of_addresses(lines: list[str]) -> Request:
     return request
 
 
+def _of_export(lines: list[str]) -> Request:
+    """As `conda list --export` writes them."""
+    pip = [_EXPORTED.sub(r"\1==\2", line) for line in lines if line.endswith("=pypi_0")]
+    return Request([_FORGE], [line for line in lines if not line.endswith("=pypi_0")], pip)
+
+
+def has_builds(request: Request) -> bool:
+    return any(map(_EXPORTED.fullmatch, request.conda))
+
+
 def _lines_of(content: bytes) -> list[str]:
     """Only its ASCII matters here, and PowerShell writes that as UTF-16."""
     return _meant(content.replace(b"\0", b"").decode("utf-8-sig", "ignore").splitlines())
@@ -81,11 +96,19 @@ def _is_index(variable: str) -> bool:
 def _of_conda(file: Path) -> Request:
     try:
         with file.open("rb") as reader:
-            given = msgspec.convert(yaml.load(reader, _Loader) or {"dependencies": []}, _EnvironmentFile)
+            given = msgspec.convert(
+                keys := yaml.load(reader, _Loader) or {"dependencies": []}, _EnvironmentFile
+            )
     except (yaml.YAMLError, msgspec.ValidationError) as error:
         raise refusal(f"It is not a conda environment file. {error}") from None
+    for key in sorted(keys.keys() - (known := set(_EnvironmentFile.__struct_fields__))):
+        if key == "pip":
+            raise refusal("Write `pip:` as an item of `dependencies`, with a dash before it.")
+        if meant := get_close_matches(key.lower(), known, cutoff=0.8):
+            raise refusal(f"It has the unknown key `{key}`. Did you mean `{meant[0]}`?")
     conda = [each for each in given.dependencies if isinstance(each, str) and each]
     pip = [line for each in given.dependencies if isinstance(each, _PipSection) for line in _listed(each.pip)]
+    pip = [_RELATIVE_URL.sub(r"\1", line) for line in pip]
     if not (conda or pip):
         raise refusal("It names no package.")
     channels = [_FORGE if each == "defaults" else each for each in _listed(given.channels)]
