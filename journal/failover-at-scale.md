@@ -74,7 +74,7 @@ That benchmark has all the jobs on one campus. In a third run, on cores that wer
 | Now | 0.81, 0.76, 0.87 | **7.2, 6.7, 7.1** | 170, 145, 136 |
 
 With 12 emulated jobs (`emulated --hosts 24 --interval 2 --queued 0 machine`) the slowest save took 0.9 s. That kills processes, which is noticed sooner than a loss of power.
-The whole benchmark has not been run again, as it needs 32 cores.
+The whole benchmark has not been run again, as it needs 32 cores. [With 20,000 real jobs](where-the-time-goes.md#the-failover), clients' handshakes and repeated specs took more than any step above.
 
 | Not built | It would spare |
 |---|---|

@@ -6,6 +6,7 @@ is reached at a forwarded port, which is all that the pool can see of one.
 
 import socket
 import subprocess
+import threading
 from collections.abc import Iterable
 
 from drills.spread.kit import Kit
@@ -14,6 +15,7 @@ from tidepool.model.ids import Address
 from tidepool.model.views import Role
 from tidepool.net.addresses import split_address
 
+NFT_TURN = threading.Lock()  # a change of the rules fails a reading that it interrupts
 _DIALS = "tcp flags & (syn | ack) == syn"
 
 
@@ -69,7 +71,8 @@ def chain(kind: str, hook: str, rules: list[str], priority: int = -10) -> str:
 def replace_table(name: str, *parts: str) -> None:
     table = f"table ip drill_{name}"
     lines = [table, f"delete {table}", f"{table} {{", *parts, "}", ""]
-    subprocess.run(["nft", "-f", "-"], input="\n".join(lines), text=True, check=True)
+    with NFT_TURN:
+        subprocess.run(["nft", "-f", "-"], input="\n".join(lines), text=True, check=True)
 
 
 def _port(address: Address) -> int:

@@ -7,7 +7,7 @@ from pathlib import Path
 
 import msgspec
 
-from drills.spread.firewall import chain, replace_table
+from drills.spread.firewall import NFT_TURN, chain, replace_table
 from drills.spread.notes import Crossed, Spent, Usage
 from drills.spread.share import Share
 from tidepool import process_tree
@@ -66,6 +66,7 @@ class UplinkMeter:
         replace_table("uplink", "counter sent {}", "counter received {}", *chains)
 
     def read(self) -> Crossed:
-        listed = subprocess.check_output(["nft", "--json", "reset counters table ip drill_uplink"])
+        with NFT_TURN:
+            listed = subprocess.check_output(["nft", "--json", "reset counters table ip drill_uplink"])
         items = msgspec.json.decode(listed)["nftables"]
         return Crossed(**{each["counter"]["name"]: each["counter"]["bytes"] for each in items[1:]})

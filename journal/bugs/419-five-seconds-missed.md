@@ -40,3 +40,4 @@ None keeps the promise, and the shortest has the worst case. So it was not kept.
 ## At scale
 
 With 32,000 jobs there were [other causes](../failover-at-scale.md). Some are gone, and the five seconds are still missed there too.
+With 20,000 real jobs, [the surviving controllers' campuses make their first saves after 4 to 6 s](../where-the-time-goes.md#the-second-table-at-9adba06c), and the dead one's after 10. One sampled job took 27.
