@@ -25,6 +25,7 @@ COLD = {
     "floors",
     "picture",
     "server",
+    "sleep",
     "slices",
     "sweep",
     "tables",

@@ -108,6 +108,14 @@ class Faults:
     def end(self, outage: Outage) -> None:
         self._apply(outage.cause, self._outages.end(outage))
 
+    def put_to_sleep(self, desktop: Desktop) -> None:
+        """Until it is woken, or anything else happens to it."""
+        self._off.add(desktop.name)
+        self._stop(desktop, desktop.power_off, "sleep", reset=True)
+
+    def wake(self, desktop: Desktop) -> None:
+        self._apply_to_host(desktop, "sleep")
+
     def _apply(self, cause: str, nodes: tuple[str, ...]) -> None:
         for name in nodes:
             if desktop := self._desktops.get(name):
