@@ -1,6 +1,6 @@
 """python -m drills.simulator.sleep: what idle hosts' sleep costs jobs, with and without a `wake_command`.
 
-A sleeping host still counts as lent, so a job that waits for it is losing time.
+A sleeping host still counts as lent, so a job that waits for it is losing time. Run it uncompiled.
 """
 
 import json
