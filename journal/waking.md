@@ -25,6 +25,21 @@ Until now nothing that an administrator wrote ran outside a sandbox. A sandbox h
 An agent that root set up runs it, and one under a person's own account does not unless told. The leader passes on no such order from a controller, so one campus's server cannot run commands on another's hosts.
 A campus's own controller, or one that stands in for it, still could.
 
+## What sleep costs jobs
+
+Simulated, by `python -m drills.simulator.sleep`: the mixed twin with 100 jobs on about 900 slots, for 14 hours, on seed 11. A host sleeps after 15 idle minutes, and is lent again 70 s after a call.
+
+| Idle hosts | Asleep, % of all hosts' time | Lost, % | Of that, pauses and the agents' CPU | GB written a host a day |
+|---|--:|--:|--:|--:|
+| Stay awake | 0 | 0.26 | 0.10 | 54 |
+| Sleep, and are woken | 49 | 0.48 | 0.26 | 45 |
+| Sleep, with no `wake_command` | 53 | 0.54 | 0.29 | 46 |
+
+On slightly earlier code the first two rows were 0.40 and 0.62 on that seed, and 0.40 and 0.53 on seed 12. So sleep halves the machines' waking time for 0.1 to 0.2 points.
+
+We expected stranded jobs to be the cost, and found none: a holder that sleeps is replaced by one that has a job. The cost is in pauses and CPU, probably because copies, repairs and jobs crowd onto the hosts that are awake.
+So waking gained little here. It matters when the load rises, or when the last holders sleep, and this steady load had neither.
+
 ## Energy
 
 `watts` is charged for each host that has a job, once however many it has. Asleep, idle and on watch count as nothing, so the figure is the jobs' and not the lab's whole bill.

@@ -46,7 +46,7 @@ def test_a_sleeping_lab_is_woken_for_a_stranded_job(up, tmp_path):
     world.restored(job, before)
     world.finish(job)
     rows = list(csv.DictReader(io.StringIO(world.run("usage", "--csv").stdout)))
-    assert float(rows[0]["kwh"]) == pytest.approx(9 * float(rows[0]["slot_hours"]), abs=0.01)
+    assert float(rows[0]["kwh"]) == pytest.approx(9 * float(rows[0]["slot_hours"]), abs=0.001)
     assert float(rows[0]["kwh"]) > 0
     assert "KWH" in world.run("usage", "--by", "lab").stdout
 

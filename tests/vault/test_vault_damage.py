@@ -195,7 +195,7 @@ async def test_a_gap_is_known_to_be_empty_while_a_broker_is_down(three, tmp_path
     await three.stop("b3")
     gap = Gap(Stream.STDOUT, Head(), Head(10, "1" * 64))
     need, session = Need(FIRST, Output(gap.after), None, (gap,)), three.session(Role.BROKER, "b1")
-    reader = Reader(tmp_path / "backup", session, three.members, three.members)
+    reader = Reader(Disk(tmp_path / "backup", 0), session, three.members, three.members)
     assert await reader.read([need, need._replace(gaps=())]) == {need._replace(gaps=()): ANY}
     assert reader.found[need].in_gaps
     await reader.aclose()
@@ -286,7 +286,9 @@ async def test_a_backup_does_not_go_without_salvaged_output_whose_only_broker_is
     await three.stop("b3")
     disk.put(FIRST, head.digest, blob)
     need = Need(FIRST, Output(head), None, (Gap(Stream.STDOUT, Head(), head),))
-    reader = Reader(tmp_path / "backup", three.session(Role.BROKER, "b1"), three.members, three.members, "b3")
+    reader = Reader(
+        Disk(tmp_path / "backup", 0), three.session(Role.BROKER, "b1"), three.members, three.members, "b3"
+    )
     failed = await reader.read([need])
     await reader.aclose()
     assert failed or not reader.found[need].in_gaps

@@ -75,6 +75,7 @@ class Meter:
         self._user_cores: Counter[tuple[UserName, CampusName]] = Counter()
         self._lab_jobs: Counter[LabName] = Counter()
         self._busy_hosts: Counter[LabName] = Counter()
+        self._busy_corrections: defaultdict[LabName, float] = defaultdict(float)
         self._loads: Counter[_Load] = Counter()
         self._corrections: defaultdict[_Load, float] = defaultdict(float)  # seconds, at the next charge
         for _, record in placed_jobs(jobs):
@@ -130,7 +131,9 @@ class Meter:
     def _count(self, host: HostName, load: _Load, change: int) -> None:
         was_busy = bool(self._on_host[host])
         tally(self._on_host[host], load, change)
-        tally(self._busy_hosts, load.lab, bool(self._on_host[host]) - was_busy)
+        more_busy = bool(self._on_host[host]) - was_busy
+        tally(self._busy_hosts, load.lab, more_busy)
+        self._busy_corrections[load.lab] -= more_busy * self._uncharged()
         tally(self._loads, load, change)
         tally(self._user_jobs, (load.user, load.campus), change)
         tally(self._user_cores, (load.user, load.campus), change * load.cores)
@@ -162,19 +165,27 @@ class Meter:
             if more and campus in self._outbox.routes:
                 self._charge_user(month, user, campus, [more, cores * more])
                 _add(self._unstored, (month, LAB, lab, campus), [0.0, 0.0, more])
-        self._corrections.clear()
         self._charge_energy(month, seconds)
+        self._corrections.clear()
+        self._busy_corrections.clear()
 
     def _charge_energy(self, month: str, seconds: float) -> None:
         """What a lab's busy hosts draw is divided among its jobs by their cores."""
         plans = (plan for plan in self._members.plans() if plan.name in self._outbox.routes)
         watts = {lab.name: lab.watts for plan in plans for lab in plan.labs if lab.watts}
-        loads = [(load, load.cores * jobs) for load, jobs in self._loads.items() if load.lab in watts]
-        cores: Counter[LabName] = Counter()
-        for load, own in loads:
-            cores[load.lab] += own
-        for (user, campus, lab, _), own in loads:
-            energy = watts[lab] * self._busy_hosts[lab] * seconds / JOULES_A_KWH * own / cores[lab]
+        core_seconds = {
+            load: load.cores * (self._loads[load] * seconds + self._corrections.get(load, 0.0))
+            for load in (*self._loads, *self._corrections)
+            if load.lab in watts
+        }
+        of_lab: defaultdict[LabName, float] = defaultdict(float)
+        for load, own in core_seconds.items():
+            of_lab[load.lab] += max(own, 0.0)
+        for (user, campus, lab, _), own in core_seconds.items():
+            if own <= 0:
+                continue
+            busy_seconds = self._busy_hosts[lab] * seconds + self._busy_corrections[lab]
+            energy = watts[lab] * busy_seconds / JOULES_A_KWH * own / of_lab[lab]
             _add(self._unstored, (month, KWH + LAB, lab, campus), [energy])
             self._charge_user(month, user, campus, [energy], KWH)
 
