@@ -10,7 +10,7 @@ These are records of their time. [The manual](../README.md#the-manual) describes
 | | [what-counts-as-saved](what-counts-as-saved.md) | Two holders, output with its checkpoint, and when a copy may go |
 | | [work-at-risk](work-at-risk.md) | Dating a safe point without comparing clocks |
 | | [manual](manual.md) | How the manual is arranged, and which names stay on the wire |
-| | [simplifying-0.5](simplifying-0.5.md) | Codes in place of words, three overworked names, and what a last reading found |
+| | [simplifying-0.5](simplifying-0.5.md), [lines-of-0.6](lines-of-0.6.md) | Codes in place of words, three overworked names, and what a last reading found |
 | | [rooms](rooms.md) | Subfolders, the field's words, drills without safe points, and the quick tier |
 | | [splitting-the-instance](splitting-the-instance.md) | A host's instance as run, save and end, and the drivers behind one interface |
 | | [identity](identity.md), [one-package](one-package.md) | Certificates and enrolment; the Debian package, and desktops that are imaged afresh |
