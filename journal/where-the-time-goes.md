@@ -97,7 +97,7 @@ The same scenario and seed. The first table's figure is in brackets.
 | Steady saves, 690 to 775 s | 28,107 | 0.2 each | | | | **2.6; 37** (1.9; 24) | 34; 30; 16; 19 | 63; 8 | It was still moving jobs off shared hosts |
 | The class | 2,310 | 58 | **77** (113) | 147 | 411 | 77; **247** (307) | 1; 2; **96**; 1 | 59; 4 | First saves held the links. **364 started over** (824). |
 | The cut-off campus's lab | 371 | 14 | **15** (13) | 23 | 33 | 15; 32 (90) | 52; 12; 35; 1 | 63; 5 | The hosts' CPU, and their orders |
-| The failover: each campus's first save | | 2 | 4.4 (11) | | **10.3** (15) | Sentinels' next saves: 3.9 to **27** (11 to 25) | | | The deputy had its hosts at 8.4 s (16.6). The slowest sentinel was not traced. |
+| The failover: each campus's first save | | 2 | 4.4 (11) | | **10.3** (15) | Sentinels' next saves: 3.9 to **27** (11 to 25) | | | The deputy had its hosts at 8.4 s (16.6). Its three sentinels took 16 to 27 s, and the nine others 4 to 7. |
 | 300 hosts lose power | 1,180 | 15 | **14** (34) | 46 | 81 | 14; **72** (139) | 5; 2; **88**; 4 | 59; 7 | All were bound for the three labs that the class had emptied |
 | 150 are killed and 50 paused | 1,050 | 6 | **28** (70) | 176 | 326 | 28; **322** (245) | 3; 8; **86**; 4 | 70; 10 | 265 of the biggest campus's 290 took over a minute, and many then met the reboot |
 | Every host reboots | 19,636 | 71 | 78 (82) | 117 (139) | 216 (249) | 78; 149 | 17; 0; 79; 3 | 76; 12 | Half of the agents were back after 52 s, and the last after 131 |
@@ -132,6 +132,8 @@ Both runs were ended early, and both clients fell so far behind that most answer
 | Offering a freed slot goes through the waiting and moving jobs, with no limit on its turn | 19% of its samples from 690 to 885 s, while restores waited |
 | Each booking from another campus settles all the links at once, and a refused one is tried again within 3 s | 12 to 16% during each fault |
 | A reclaim's last saves wait among thousands of first saves | 96% of the class's time was spent before any order. We did not separate the links' queue from the controller's. |
+| Each step of a running job's save waits for a pass through all the jobs that have news. Putting new jobs first must have lengthened that. | Under the deputy, while 2,000 jobs started, each of a sentinel's three steps waited 4 to 11 s |
+| A save waits for a new holder's first copy, though both old holders are sound | A sentinel's 25 kB waited 155 s behind 9 MB that never arrived, and went only when its controller died |
 | Collecting garbage stops a server for 2 s | It deposed a leader in the first run, and had an idle controller given up in the second |
 | A deputy is chosen for its idle core, and so had the thinnest uplink for its relay | Relayed copies fell from 23 to 10 MB/s |
 
