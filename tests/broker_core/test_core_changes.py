@@ -333,3 +333,11 @@ def test_a_job_that_is_over_shows_no_copies_since_hosts_keep_none(pool):
     assert pool.status(job).holders
     assert not pool.end(job)
     assert not pool.status(job).holders
+
+
+def test_the_time_for_which_a_lost_job_stood_still_is_not_unsaved_work(pool):
+    job = pool.running()
+    assert not pool.save(job, ran_seconds=6.0)
+    pool.wait(9)
+    assert not pool.end(job, Cause.LOST, None)  # after 7 s of running
+    assert pool.core.reports.history("ada", job).instances[0].unsaved_seconds == 1

@@ -100,8 +100,9 @@ class Histories:
         """A runner whose work since the saved checkpoint is lost."""
         kept_until = max(ended.started_at, new.saved.captured_at if new.saved else 0.0)
         unsaved = max(0.0, (old.lost_at or self._clock.wall) - kept_until)
-        if outcome and outcome.used and new.saved and new.saved.checkpoint.epoch == ended.epoch:
-            unsaved = min(unsaved, max(0.0, ran - new.saved.ran_seconds))  # it stood still
+        saved = new.saved if new.saved and new.saved.checkpoint.epoch == ended.epoch else None
+        if outcome and saved and (outcome.used or ran >= saved.ran_seconds):  # its host has said
+            unsaved = min(unsaved, max(0.0, ran - saved.ran_seconds))  # it may have stood still
         ended = replace(ended, stopped_at=old.lost_at, unsaved_seconds=unsaved)
         if outcome or new.runner:  # otherwise no host or controller has said
             ended = replace(ended, ran_seconds=max(ran, new.ran_seconds - old.ran_seconds))
