@@ -51,7 +51,7 @@ def test_renewal_remembers_the_lab_and_its_token_joins_and_expires(deployment, t
     assert "no lab yet" in deployment.command("image", "renew", image, check=False).stderr
     deployment.command("image", "renew", image, "--campus=north", "--lab=pcs", "--flags=--label gcc")
     first = unpacked((image / "settings").read_bytes(), tmp_path / "first")
-    deployment.command("image", "renew", image)
+    assert "only loopback" in deployment.command("image", "renew", image).stderr
     second = unpacked((image / "settings").read_bytes(), tmp_path / "second")
     assert first["settings"] == second["settings"] == 'LAB="pcs"\nMORE_FLAGS="--label gcc"\n'
     assert first["token"] != second["token"]

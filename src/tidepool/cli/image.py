@@ -21,8 +21,10 @@ from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.limits import check_name
 from tidepool.model.units import format_size
 from tidepool.model.views import JoinGrant, Role
+from tidepool.net.addresses import as_ip, split_address
 from tidepool.node.folder import writing_in
 from tidepool.node.machine import host_settings
+from tidepool.node.tokens import JoinToken
 
 _directory = click.argument("directory", metavar="DIR", type=click.Path(path_type=Path))
 _packages = click.argument("packages", metavar="[PACKAGE]...", nargs=-1)
@@ -148,6 +150,9 @@ def _give_token(directory: Path, wanted: HostImage, expires: float) -> None:
     token = connect().admin.add_join_token(grant, expires_in=expires)
     with writing_in(directory):
         put_token(directory, wanted, token)
+    addresses = (split_address(each)[0] for each in JoinToken.decode(token).brokers)
+    if all(host == "localhost" or ((ip := as_ip(host)) and ip.is_loopback) for host in addresses):
+        note("This pool's brokers have only loopback addresses, which no other machine or guest can reach.")
     note(f"Machines that start from it can join {wanted.lab} until {utc(time.time() + expires)}.")
 
 

@@ -27,7 +27,7 @@ ARCHITECTURES = ("x86_64", "aarch64")  # whose system calls the sandbox knows by
 APPARMOR_SWITCH = Path("/proc/sys/kernel/apparmor_restrict_unprivileged_userns")
 APPARMOR_FIX = (
     "AppArmor restricts user namespaces here, as on Ubuntu. Install Tidepool's package, or give it a "
-    "bubblewrap of its own:\n"
+    "bubblewrap of its own, and copy that again after each update:\n"
     f"  sudo install -D /usr/bin/bwrap {bubblewrap.OWN_COPY}\n"
     f"  echo 'abi <abi/4.0>, profile tidepool {bubblewrap.OWN_COPY} flags=(unconfined) {{ userns, }}' "
     "| sudo tee /etc/apparmor.d/tidepool\n"
