@@ -55,9 +55,20 @@ On Hyper-V, dynamic memory leaves a guest 20% more than it uses, which our agent
 
 ## Runs of `drills.host_image`
 
-**The native host is emulated too.** The real CPU has AVX-512, which QEMU does not emulate, and [no snapshot moves between the two](snapshot-platforms.md#cpus). It is a stock Debian 12 with the package. Jobs that save by exit 85 do run on the real machine.
+An emulated machine took two to five minutes from power to ready.
 
-**Not tried:** KVM, real firmware or network cards, iPXE under UEFI, Windows, and a real logind or systemd around `lend`. The image has no non-free firmware.
+| Scene | What it showed | Earlier runs |
+|---|---|---|
+| `power` | Two jobs went from a native host to a guest and a netbooted host, which lost power. Both ended exactly on the native one. | |
+| `erased` | An expired token did not join. Erased twice, the host took its name again, and its job was stranded until another holder returned. Another machine got its own name. | **`status` still listed the erased host's copy,** as in touch, since the record keeps its holders when none is left. It now leaves out one that was replaced since the save, unless another could have refilled it. One run mixed two commits' formats of packs. |
+| `owner` | The pool knew of the return in 0.8 to 1.1 s. A guest of 1,231 or 1,417 MB gave back a job's 500 MB in 13 to 22 s, and kept 274 to 285 MB. Short of memory, the desktop had it all in 0.2 to 0.5 s. | Twice **`history` charged 8 to 9 s of unsaved work** to a job that had stood still since the reclaim: the length of its last capture. It now goes by the host's count. The first guest kept about 560 MB, when it reported only free runs of 2 MB, and not of 32 KB. |
+| `strangers` | The VHDX booted under Secure Boot. It and a diskless PC with the same numbers did not replace each other. | |
+| `upgrade` | With a default container, a job that was saved on Debian 12 ended exactly on 13. | |
+| `unit` | Under a real systemd and logind, `lend` ran a stand-in for QEMU as its own user, and heard a login and a locker. | |
+
+**The native host is emulated too.** The real CPU has AVX-512, which QEMU does not emulate, and [no snapshot moves between the two](snapshot-platforms.md#cpus). It is a stock Debian 12 with the package. The servers and the other holders run on the real machine.
+
+**Not tried:** KVM, real firmware or network cards, iPXE under UEFI, Windows, and QEMU itself under `lend`'s unit. The image has no non-free firmware.
 
 ## Other desktops
 
@@ -66,3 +77,10 @@ so that counts too, for a user with one screen. Letting `idle_command` override 
 
 **AppArmor (9405).** Since 25.04 Ubuntu ships a profile for `/usr/bin/bwrap` that denies its children every capability. It attaches at the `exec`, so our command's own profile does not help. The package now copies the system's bubblewrap to a path that only our profile matches, and again whenever that is updated.
 Shipping our own build would have made its security fixes ours. `doctor` had two remedies, of which the first caused the need for the second. It has one.
+
+On an emulated Debian 13 with that profile loaded, the package took and restored snapshots. Debian's kernel lacks Ubuntu's switch that restricts user namespaces, so that half is untried.
+
+**Python 3.14.** The package has its libraries. conda-forge's build stood in for `/usr/bin/python3`, with four functions and some constants added that it lacks and Debian's have. Of 68 tests of snapshots and local pools, 67 passed.
+The other times a wait across a restore, and that build waits by the wall clock, since it has no `sem_clockwait`. The package itself was not installed under 3.14.
+
+**A default container (6404, 2301)** is now a step of setting up, and `doctor` warns without one. Both bugs stay open for jobs outside a container, and for CPU classes.
