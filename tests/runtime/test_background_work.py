@@ -8,6 +8,7 @@ from unittest.mock import Mock
 
 import pytest
 
+from tidepool.drivers.interface import Use
 from tidepool.drivers.sandbox.channels import Channels
 from tidepool.drivers.sandbox.run import Run
 from tidepool.host.inputs.shared_inputs import SharedInputs
@@ -56,6 +57,6 @@ async def test_an_error_in_one_jobs_work_does_not_reach_the_agent(work):
             )
         else:
             budget = MemoryBudget(None, agent.create_task, print, print, mishaps)
-            with budget.borrowing_from("ticket", Mock(memory_room=1 << 30, use=Mock(measure=fail))):
+            with budget.borrowing_from("ticket", Mock(memory_room=1 << 30, use=Use(measure=fail))):
                 await budget._measure()
     assert mishaps.count == 1

@@ -9,7 +9,8 @@ import pytest
 from tests.snapshot.test_memory import TOOLS
 from tidepool.drivers.sandbox.guards import counting, usage
 from tidepool.drivers.snapshot.memory import collector, sharing, writes
-from tidepool.model.job import Cause
+from tidepool.host.inspection.processes import Meter
+from tidepool.model.job import Cause, ResourceUse
 
 PROGRAM = f"""{TOOLS}
 first, second = new(4 * MIB), new(4 * MIB, PRIVATE | NORESERVE)  # which cannot become one mapping
@@ -92,6 +93,8 @@ time.sleep(1000)
     await asyncio.sleep(1)
     before = len(counts)
     await asyncio.sleep(1.5)
+    for _ in range(3):  # as `status` does
+        assert 60 * 2**20 < Meter().measure(job.launch, ResourceUse(), False).memory_in_use < 100 * 2**20
     assert len(counts) <= before + 1
     job.go_on()
     assert (await asyncio.wait_for(job.finish(), 60)).outcome.cause is Cause.MEMORY_LIMIT

@@ -53,6 +53,7 @@ class Use:
     """What a job uses, as last measured. Sizes are in bytes."""
 
     memory: int = 0  # without the directory's
+    counting_seconds: float = 0.0  # of CPU, that it took to find that
     directory: int = 0
     mapped: int = 0  # of the directory's files, for writing
     written: int = 0  # to the disk

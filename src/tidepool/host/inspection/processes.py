@@ -9,7 +9,7 @@ from msgspec import structs
 
 from tidepool import process_tree
 from tidepool.drivers.interface import Launch, Use
-from tidepool.drivers.sandbox.guards import usage
+from tidepool.drivers.sandbox.guards import counting, usage
 from tidepool.model.job import ResourceUse
 from tidepool.model.live import MAX_ANSWER_BYTES, OLDEST_USE_SECONDS, Process, Processes, escaped
 
@@ -77,8 +77,9 @@ class Meter:
             seconds, spent = time.monotonic() - note[0], checked.cpu_seconds + since_check - note[1]
         else:
             self._earlier, seconds, spent = sample, sample.at - earlier.at, sample.total - earlier.total
-        fresh = replace(launch, use=Use(directory=checked.directory))
-        usage.check_memory(pids, fresh)
+        fresh = replace(launch, use=Use(memory=checked.memory, directory=checked.directory))
+        if not counting.is_dear(checked):
+            usage.check_memory(pids, fresh)
         used = structs.replace(
             used,
             peak_memory=max(used.peak_memory, fresh.use.memory),

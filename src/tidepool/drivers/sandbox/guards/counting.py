@@ -8,7 +8,7 @@ import time
 from resource import getpagesize
 
 from tidepool import process_tree
-from tidepool.drivers.interface import Launch
+from tidepool.drivers.interface import Launch, Use
 from tidepool.drivers.sandbox.guards import usage
 from tidepool.model.job import Outcome
 
@@ -18,15 +18,19 @@ _GROWTH = 1 / 8  # that the last count may lag behind
 _FAULTS, _MAJOR_FAULTS, _RESIDENT = 7, 9, 21  # among the fields of `stat` that follow the name
 
 
+def is_dear(use: Use) -> bool:
+    return use.counting_seconds > DEAR_SECONDS
+
+
 class MemoryCount:
     def __init__(self, launch: Launch) -> None:
         self._launch = launch
-        self._is_dear, self._due_at, self._counted = False, 0.0, 0
+        self._due_at, self._counted = 0.0, 0
         self._pages: dict[int, tuple[int, int]] = {}  # before the last count
 
     def check(self, pids: list[int]) -> Outcome | None:
         """As `usage.check_memory`, which it skips for a while if the job has taken few new pages."""
-        pages = {pid: _faults_and_size(pid) for pid in pids} if self._is_dear else {}
+        pages = {pid: _faults_and_size(pid) for pid in pids} if is_dear(self._launch.use) else {}
         if pages and self._pages and time.monotonic() < self._due_at:
             pairs = (zip(now, self._pages.get(pid, (0, 0)), strict=True) for pid, now in pages.items())
             growth = sum(max(now - then, 0) for each in pairs for now, then in each) * getpagesize()
@@ -34,8 +38,8 @@ class MemoryCount:
                 return None
         began = time.thread_time()
         verdict = usage.check_memory(pids, self._launch)
-        cost = time.thread_time() - began
-        self._is_dear, self._due_at = cost > DEAR_SECONDS, time.monotonic() + cost / SHARE
+        cost = self._launch.use.counting_seconds = time.thread_time() - began
+        self._due_at = time.monotonic() + cost / SHARE
         self._pages, self._counted = pages, self._launch.use.memory
         return verdict
 
