@@ -104,7 +104,7 @@ Following single jobs found these. The last two came after the runs of 500 hosts
 | Another campus took small jobs over after 40 minutes, from replicas that were 10 minutes behind | Its trial waits twenty times as long as the unsaved work, and not four, so that costs 5% of the cut at most. |
 | At the heal, a job with no host yet lost its draft, which only a trial could save as it carried output | The draft is kept while the job waits. |
 | A job with nothing saved made no draft for up to 20 s | It makes one as soon as its controller is alone. |
-| A draft that was slow to fetch used up all three trials in an instant, so 11 jobs of 465 could not even go back to their saves | It uses one. |
+| A draft that was slow to fetch used up all three trials in an instant, so 11 jobs of 465 could not even go back to their saves | It uses none. |
 | A long trial's draft was named again every second, and refused, so it made no more. A rescue that was begun in a brief silence does that, and is the likely cause in seed 202. | That rescue is called off. |
 
 ## Wrong guesses

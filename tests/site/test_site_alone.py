@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from drills.chaos.layout import grid
 from tests.chaos.scripted import Pool
 from tests.site.test_site_drafts import record
-from tidepool.host.core.events import Probed
+from tidepool.host.core.events import Lending, Probed
 from tidepool.model.job import Placement, Trial
 from tidepool.model.line import with_trials
 from tidepool.site.ahead import sealed
@@ -97,6 +97,27 @@ def test_a_job_whose_draft_is_too_slow_to_fetch_goes_on_from_its_save():
     pool.barriers.rates[peer.node] = 1e3
     pool.until(lambda: len(pool.starts(job)) == 2, 120)
     assert pool.starts(job)[1].origin == record(pool, job).checkpoint
+
+
+def test_such_a_draft_is_still_resumed_once_its_own_host_has_a_slot():
+    pool, job = on_north(grid("north", 6, 1))
+    cut_off(pool)
+    pool.run(40)
+    draft, runner = pool.oracle.ahead[job].draft, pool.runner(job)
+    (peer,) = (m for m in pool.machines.values() if (job, draft) in m.agent.in_memory and m is not runner)
+    run = pool.controllers["north-site"].core._campuses["north"].state.jobs[job].run
+    runner.power_off()
+    peer.agent.tell(Probed("It takes no jobs, and keeps its draft."))
+    pool.barriers.rates[peer.node] = 1e3
+    pool.extra_prepare_seconds = 30.0
+    pool.until(lambda: run.is_draft_late)
+    for machine in set(pool.machines.values()) - {runner, peer}:
+        machine.agent.tell(Lending(False))
+    pool.extra_prepare_seconds = 0.0
+    pool.run(5)
+    peer.agent.tell(Probed(""))
+    pool.until(lambda: len(pool.starts(job)) == 2, 60)
+    assert (pool.starts(job)[1].machine, pool.starts(job)[1].origin) == (peer, draft)
 
 
 def test_a_job_that_ends_meanwhile_survives_the_loss_of_its_host():

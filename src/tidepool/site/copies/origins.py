@@ -16,8 +16,6 @@ def newest_draft(state: CampusState, job: Job, lost: Host) -> Capture | None:
     """The lost instance's latest capture that is in reach, unless doing its work again is quicker."""
     if not state.line_key or lost.is_revoked or len(trials_of(job.recorded)) >= MOST_TRIALS:
         return None
-    if job.run.is_draft_late and state.is_alone:
-        return None
     instance = job.instance_of(job.record.runner, lost) if job.record.runner else None
     find_draft(state, job, instance)
     last = left_behind(job, instance) if instance and lost.in_touch else None
@@ -26,7 +24,7 @@ def newest_draft(state: CampusState, job: Job, lost: Host) -> Capture | None:
         if capture and can_be_sent(state, job, capture, lost):
             keepers = keepers_of(state, job, capture)
             is_at_hand = any(job.has_slot_on(host) or job.is_prepared_on(host) for host in keepers)
-            if is_at_hand or is_quicker_than_redoing(job, capture, lost):
+            if is_at_hand or (not job.run.is_draft_late and is_quicker_than_redoing(job, capture, lost)):
                 return capture
     # The candidate has all of it by now, whatever has become of the others who had.
     return (

@@ -86,6 +86,8 @@ class Candidates:
         at_hand = [host for host in keepers if job.has_slot_on(host) and not is_unfit(host)]
         if at_hand and (host := self._pick(job, at_hand, 0.0, lambda each: each not in at_hand)):
             return host
+        if job.run.is_draft_late:
+            return None
         # The saved checkpoint spares its holders little if most of the state has changed since.
         near = keepers if 2 * proposal.delta_size > proposal.size else self._based(job, draft)
         return self._pick(
@@ -395,7 +397,6 @@ class Candidates:
         is_late = state.clock.reached(since + max(job.work_in(draft), state.tuning.recheck_seconds))
         if is_late or (shipment and shipment.crawl_seconds > job.work_in(draft)):
             job.run.is_draft_late = True
-            job.run.failed_trials += 1
             self.abandon(job)
         elif sooner := self._sooner_in_another_lab(job, []):
             self.abandon(job)
