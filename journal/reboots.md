@@ -102,6 +102,15 @@ With 30 jobs, and the broker and controller rebooting too, it was none of 6,010 
 - **A stopping agent ignored a reclaim,** which mattered once jobs could work on. The fault simulation found that.
 - The check of a job's software and data (6802) could be left until after the boot only if the cache outlasted it, and what was wrong in memory would go unseen. So the shutdown waits for it.
 
+## On 3,001 real agents
+
+After a reboot of all, 114 of 20,000 jobs repeated steps, mostly one. Two were followed.
+
+- One was given up while its parked capture was being saved, since a rescue was awaited only as long as its 26 s of work.
+- The other was given up some 80 s after its host had left. The likely cause is that its output was still on its way to a busy vault, for which it was given 60 s.
+
+Both waits are now five minutes, as for a reclaim's capture. That run was not repeated.
+
 ## What is left
 
 - A parked job's pages are packed and unpacked on their way to the store, which is most of the time of a large one.

@@ -160,6 +160,16 @@ def test_a_hand_over_is_not_given_up_for_the_queue_that_it_makes_itself():
     assert repeated(pool, job, 60) == 0 and pool.runner(job) is not runner
 
 
+def test_a_parked_job_waits_minutes_for_a_busy_vault_to_take_its_output():
+    job = (pool := new_pool()).saved_job(HEAVY)
+    pool.run(3)
+    pool.cut(list(pool.machines), list(pool.brokers))
+    runner = reboot_all(pool, job, 20.0)
+    pool.run(240)
+    pool.heal()
+    assert (repeated(pool, job), pool.runner(job)) == (0, runner)
+
+
 def seeing_signals():
     desktops = tuple(dataclasses.replace(each, sees_signals=True) for each in grid("north", 4, 2))
     return Pool(desktops, (CampusPlan("north", daily_writes=100 * MIB),), imitates_snapshots=True)

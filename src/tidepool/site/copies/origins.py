@@ -23,6 +23,8 @@ def newest_draft(state: CampusState, job: Job, lost: Host) -> Capture | None:
     for capture in (last and job.run.capture_of(last), job.save.capture, job.save.draft):
         if capture and can_be_sent(state, job, capture, lost):
             keepers = keepers_of(state, job, capture)
+            if job.run.is_draft_late and not state.is_alone:  # a rescue will do, but for its own host
+                keepers = [host for host in keepers if host is lost]
             is_at_hand = any(job.has_slot_on(host) or job.is_prepared_on(host) for host in keepers)
             if is_at_hand or (not job.run.is_draft_late and is_quicker_than_redoing(job, capture, lost)):
                 return capture

@@ -43,7 +43,8 @@ def rescue(state: CampusState, keeper: Keeper, job: Job, runner: Host) -> bool:
     since = save.runner_went(state.clock.now if runner.in_touch else runner.since)
     is_in_grace = state.detector.is_in_grace()
     is_halted = job.is_halted_on(runner)
-    patience = max(job.work_in(capture), LEAST_HALTED_SECONDS * is_halted)
+    is_parked = job.id in runner.holdings and runner.holdings[job.id].parked is not None
+    patience = max(job.work_in(capture), LEAST_HALTED_SECONDS * (is_halted or is_parked))
     is_late = restore_has_begun or state.clock.reached(since + patience)
     has_hope = can_be_sent(state, job, capture, runner) or is_in_grace
     has_hope &= with_receipts(job, capture.proposal, runner) is not None

@@ -395,7 +395,15 @@ class Candidates:
         since = job.run.draft_sought_at = min(job.run.draft_sought_at, state.clock.now)
         shipment = self._transfers.of(job).get(host)
         is_late = state.clock.reached(since + max(job.work_in(draft), state.tuning.recheck_seconds))
-        if is_late or (shipment and shipment.crawl_seconds > job.work_in(draft)):
+        keepers = keepers_of(state, job, draft)
+        if host in keepers:  # it has only to write it
+            self._gap.bring_origin(job, draft, host)
+        elif any(map(job.has_slot_on, keepers)) and (
+            keeper := self._pick_for_draft(job, draft, 0.0, lambda each: each not in keepers)
+        ):
+            self.abandon(job)
+            self._book(job, keeper, self._based(job, draft))
+        elif is_late or (shipment and shipment.crawl_seconds > job.work_in(draft)):
             job.run.is_draft_late = True
             self.abandon(job)
         elif sooner := self._sooner_in_another_lab(job, []):

@@ -159,7 +159,7 @@ class Returns:
             return False
         work = record.ran_seconds + parked.ran_seconds - job.saved_seconds
         if parked.proposal is None:  # its output is on its way to the vault
-            return not state.clock.reached(runner.since + max(work, RESTORE_SECONDS))
+            return not state.clock.reached(runner.since + max(work, LONGEST_CHECK_SECONDS))
         self._set_aside(job)
         if is_named:
             job.save.draft_found(Capture(parked.proposal, now))
