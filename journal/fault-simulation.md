@@ -192,6 +192,7 @@ Each mode had passed hundreds of seeds alone. Together, about one seed in a hund
 | Seeds | What happened | Fix |
 |---|---|---|
 | 9400127, 9400131, 9500288 | A line of two trials was never adopted. Its holders were old hosts, whose word for a middle epoch does not count. | They are not chosen for such a capture. |
+| 9970034 | An old host deletes such a capture without a word. Had the top trial then been dropped, its word would have counted again. | It never does once a trial has begun above that epoch, and the host is asked again after the save. The check of rule 5 allows it that deletion. |
 | 9200073 | A hand-over from a rebooting host looked quick only while it was not under way, so orders went round for ever. | The choice to wait is final. |
 | 9200120 | A reclaimed host was told to write a draft of which it had only a delta, and so dropped it. | It is not told. |
 | 9100265 | Without a broker, an ended job's draft was offered for ever to a host that refused it. | The plan leaves out a peer that the job avoids. |

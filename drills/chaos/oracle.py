@@ -298,8 +298,11 @@ class Oracle:
 
     def dropping(self, machine: Hardware, key: Key) -> None:
         self._world.log(machine.node, "deletes", key)
-        self._dropped.add(key)
         record = self.records[key[0]]
+        is_below_top = key[1] != record.checkpoint and record.epoch < key[1].epoch < record.last_epoch
+        if machine.desktop.is_old and is_below_top:
+            return  # 0.5.1 takes that epoch to be closed. No save may name it, which P1's check sees to.
+        self._dropped.add(key)
         needed = (
             key[1] in (record.checkpoint, *record.drafts)
             and record.id not in self._may_go | self.being_removed

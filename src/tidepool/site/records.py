@@ -175,6 +175,9 @@ class Records:
             job.save.committed(now, (run.started_at or now) if before.trial else -inf)
             job.shedding, job.recalled_at = {}, {}
             run.failed_trials, job.errors = 0, 0
+            for host in state.present.get(job.id, ()) if before.trial else ():
+                if not host.knows_lines:  # see `Job.cannot_vouch`
+                    state.order(host, Ask(job.id))
             state.health.saved(job)
         if old.state is JobState.HELD and record.state is not JobState.HELD:
             job.errors, job.rest_until = 0, 0.0
