@@ -105,7 +105,10 @@ cb38c910 and 32dae828 took turns, three runs each. Cells are medians of the thir
 Other runs at a load of 45 to 48, with tests on the same cores, paused the workers for up to 2.9 s and the scattered job for 0.9. A load of 11 to 15 was no quicker for 400 processes: 1.9 to 2.1 s before, and 1.2 to 1.7 after.
 
 **On a pool the worst pauses are longer.** At 8622fbc9, with eight cases at once, [the benchmark](real-programs-benchmark.md) had 0.12 to 0.15 s for plain memory, 0.31 to 0.40 for scattered, 0.19 to 0.43 with cold files, **1.06 to 2.9** for the workers and **1.9 to 2.3** for 400 processes.
-That was before the reads of 2 KiB and the early finding of pages. We did not trace the workers' 2.9 s.
+That was before the reads of 2 KiB and the early finding of pages. Later, 400 processes paused for 1.5 to 1.7 s there, at a load of about 60.
+
+The workers' long pauses were our own doing. Each `status` had the host count the job's memory afresh, which took 8.5 s and could fall in a pause. It now answers from the last count where that is dear.
+One run of four saves each, at loads of 34 and 43: pauses of 1.8 to 3.1 s became 0.93 to 1.08, and a save's 7 to 17 CPU s became 3.7 to 4.3. The first snapshot's longest pause was 5.6 s, and then 4.0.
 
 ## Pages that nobody wrote
 A process's private memory has one way in, so the marks that serve forked workers are exact for any of its pages. A block whose pages all still have theirs keeps its fingerprints, and is not read.
@@ -173,7 +176,7 @@ We looked again for a way to leave them unread, since it is enough that nothing 
 On btrfs, which checks what it reads, a file could go unread. That was not built.
 
 So the check stays, after the pause, and now reads past the page cache wherever a stretch of 8 MiB is cold. It used to fill the cache with 6 GB at each save, which the agent then mapped.
-In one run of the benchmark, of three saves, the pause was 0.16 to 0.21 s and a save took 4.2 to 5.3 CPU s, against 5.0 to 10.3 before. The agent's peak was still 7.1 times the job's memory. We put that down to the first saves, which hold all 8 GB and map the file while it is still warm.
+In one run of the benchmark, of three saves, the pause was 0.16 to 0.21 s and a save took 4.2 to 5.3 CPU s, against 5.0 to 10.3 before. The agent's peak was still 7.1 times the job's memory. A second run showed that to be the first saves', which hold all 8 GB and may map the file while it is still warm: 6.1 times until then, with a pause of 1.24 s, and 0.19 times afterwards, with 0.22 to 0.26 s.
 
 ## Size
 `drills.bench.real_programs plain large largest`, one run each at a load of 37 to 41. Each restored job found every word right.
