@@ -125,6 +125,9 @@ That alone is the gain in the row *Reading the pages*. A save of the plain shape
 
 `tests/snapshot/test_unwritten_pages.py` changes memory in fourteen ways, and compares each capture's root with that of one which reads everything. With the last rule removed it still passed, until it was given a write, a fork and a dump with no capture, in that order.
 
+A second reader tried over 30 ways, among them `O_DIRECT`, AIO, `vmsplice`, futexes, `rseq`, other processes' writes, `brk`, `MREMAP_DONTUNMAP` and `exec`, in a program that checks its own pages.
+It was right through 48 kills and reboots on a pool, and 507 captures had the root of one that reads everything, among others that were skipped, given up or declined. That found [9801](bugs/9801-a-job-can-set-the-marks.md) and [9802](bugs/9802-a-watched-mapping-joins-no-new-one.md). Swap, KSM, a reused pid and other kernels were not tried.
+
 Our first version kept its own list of marked pages, and met it with the kernel's. For scattered pages that was three operations on 366,000 spans, and took all of the gain. Even now most of it goes to finding pages.
 The job can feel the same two things as with workers. Because a registered mapping is not joined with a new neighbour, an `mremap` across both fails where it might have worked. The C library's `realloc` copies in that case.
 
