@@ -10,6 +10,7 @@ import os
 import pickle
 import re
 import sys
+import threading
 import zlib
 from collections.abc import Container
 from contextlib import suppress
@@ -345,6 +346,17 @@ def _take_storage_for_plain_files() -> None:
     storage.flag_with_storage_object = plain
 
 
+def _end_without_a_wait() -> None:
+    """Snakemake's scheduler sets a timer of a second at each step, and Python would wait for the last."""
+    from snakemake.scheduling.job_scheduler import JobScheduler
+
+    def look_again(scheduler: Any, delay: float) -> None:
+        (timer := threading.Timer(delay, scheduler._open_jobs.release)).daemon = True
+        timer.start()
+
+    JobScheduler._schedule_reevalutation = look_again  # so spelt
+
+
 def main() -> None:
     """It stands in for `python`, so its arguments begin with `-m snakemake`."""
     if os.path.exists(RULE_SOFTWARE):
@@ -364,6 +376,7 @@ def main() -> None:
 
     _pass_targets_as_words()
     _take_storage_for_plain_files()
+    _end_without_a_wait()
     Executor.run_single_job = run_as_told
     Executor.get_python_executable = lambda _: (
         f"{sys.executable} -{'IB' if sys.flags.isolated else 'P'} {PROGRAM}"
