@@ -102,7 +102,9 @@ def many(tmp_path, monkeypatch):
 def read_at_a_capture(files):
     read = []
     with pytest.MonkeyPatch.context() as patch:
-        patch.setattr(unpacked, "is_cached_as_on_disk", lambda file, _: not read.append(os.pread(file, 1, 0)))
+        patch.setattr(
+            unpacked, "is_cached_as_on_disk", lambda file, *_: not read.append(os.pread(file, 1, 0))
+        )
         files.compare_with_disk(time.monotonic())
         files.check(time.monotonic(), is_in_use=True)
     return b"".join(sorted(read))

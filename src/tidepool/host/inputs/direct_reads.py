@@ -5,6 +5,7 @@ import fcntl
 import mmap
 import os
 import resource
+import threading
 from collections.abc import Iterable
 from pathlib import Path
 
@@ -27,8 +28,11 @@ def others_reads(folder: Path) -> tuple[int, list[str]] | None:
         return None
 
 
-def is_cached_as_on_disk(file: int, extents: Iterable[tuple[int, int]]) -> bool:
-    """True also where the file system has no `O_DIRECT`, since nobody can then read past the cache."""
+def is_cached_as_on_disk(file: int, extents: Iterable[tuple[int, int]], turn: threading.Lock) -> bool:
+    """True also where the file system has no `O_DIRECT`, since nobody can then read past the cache.
+
+    The caller holds `turn`, which others get while this waits for the disk.
+    """
     status = os.fstat(file)
     # The kernel maps every page of the buffer, however short the file is.
     size = min(_PIECE_BYTES, max(1 << status.st_size.bit_length(), status.st_blksize, mmap.PAGESIZE))
@@ -41,7 +45,11 @@ def is_cached_as_on_disk(file: int, extents: Iterable[tuple[int, int]]) -> bool:
                     if error.errno != errno.EINVAL:
                         raise
                     return True
-                count = os.preadv(file, [piece], at)
+                turn.release()
+                try:
+                    count = os.preadv(file, [piece], at)
+                finally:
+                    turn.acquire()
                 fcntl.fcntl(file, fcntl.F_SETFL, 0)
                 if piece[:count] != os.pread(file, size, at):
                     return False

@@ -2,6 +2,7 @@
 
 import os
 import stat
+import threading
 import time
 from collections.abc import Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
@@ -65,6 +66,7 @@ class Unpacked:
         self._unchecked: set[bytes] = set()
         self._uncompared: set[bytes] = set()
         self._others_reads = others_reads(folder)
+        self._turn = threading.Lock()  # or the readers would trade the GIL at each of a file's many calls
 
     def is_trusted(self, moment: float) -> bool:
         """Whether a job may start on it unread. Nothing that the job does is believed without a reading."""
@@ -130,7 +132,8 @@ class Unpacked:
         return True
 
     def _are_as_on_disk(self, files: list[Entry]) -> bool:
-        return self._all_pass(files, lambda file, entry: is_cached_as_on_disk(file, entry.extents))
+        with self._turn:
+            return self._all_pass(files, lambda file, e: is_cached_as_on_disk(file, e.extents, self._turn))
 
     def _stamps_now(self) -> bytes:
         """No program can change a file or a folder and keep its change time."""
