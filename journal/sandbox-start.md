@@ -59,6 +59,9 @@ On three cores of an EPYC VM at a load of 35, before 0.6.0: the broker 16, the c
 A bare Python took 12.6 ms, and 28.7 with process 1's imports. Ours are 7 of them, `json` with `re` and `enum` 4.6, and `functools` with `contextlib` 3.4.
 So doing without every library gives 8 ms, and a process 1 that cost nothing would leave 83. Nothing was changed: 80 needs that and less from the servers, for 0.0007% of a job of two hours.
 
+A later profile, at a load of 35, gave 137 ms: 16, 8, 41 and 73. It found nothing large in the agent either. Of the time that its Python ran, starting bubblewrap took a tenth, its command line 9%, the core 5%, messages 6%, and no other step over 3%.
+One change came of it. Process 1 now imports with the garbage collector paused: 30.7 ms against 33.0, as medians of 80 starts in turn, where a bare Python took 9.6. That is within the drill's noise.
+
 ## The idle agent
 
 `python -m drills.bench.idle_agent` gave 0.40, 0.35 and 0.35% of a core with two jobs at 40bde371, and then 0.30, 0.29 and 0.31, side by side on a busy machine. The aim is 0.3.

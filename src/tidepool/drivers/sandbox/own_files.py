@@ -14,7 +14,9 @@ sources = marshal.load(sys.stdin.buffer)
 compiled = {name: marshal.dumps(compile(text, name, 'exec')) for name, text in sources}
 marshal.dump(compiled, sys.stdout.buffer)"""
 # Its arguments are descriptors. The first has the modules, and the job's order.
-RUN_INIT = """import marshal, sys
+# Seeking garbage among what is imported would take a tenth of its start.
+RUN_INIT = """import gc, marshal, sys
+gc.disable()
 with open(int(sys.argv[1]), 'rb') as file: modules, name, order = marshal.loads(file.read())
 class Ours:
     def find_spec(name, *_):
@@ -24,6 +26,8 @@ class Ours:
         if code := modules.pop(module.__name__, None): exec(marshal.loads(code), vars(module))
 sys.meta_path.insert(0, Ours)
 __import__(name)
+gc.freeze()
+gc.enable()
 sys.modules[name].main(*order)"""
 # The package around `tidepool.guest`. It must not hide a Tidepool that is among the job's software.
 OPEN_PACKAGE = b"import sys\n__path__ += [p + '/tidepool' for p in sys.path]\n"
