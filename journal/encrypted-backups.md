@@ -39,3 +39,14 @@ The second is the hard part: old signatures must stay good for what was really i
 **`rotate` could erase the only whole backup.** A run was killed after a change of key, and the key was changed again. The unfinished `latest` was under another key, so it took the place of `previous`. An unfinished backup is now erased instead.
 
 A refused `backup encrypt` left a new key that opened nothing, a key saved as UTF-16 was not found, and of two keys in one file the first was taken in silence. A full disk, and a lost or flipped `encrypted`, `format` or `pool`, were handled rightly.
+
+Seconds on a real local pool of one broker, on four cores of a busy machine, with the plain runs first. Each ran twice, and a restore once.
+
+| | 1 GB, plain | Encrypted | 5,000 small jobs, plain | Encrypted |
+|---|--:|--:|--:|--:|
+| First `take` | 11.4, 12.8 | 11.6, 13.7 | 51, 63 | 27, 30 |
+| `take` with nothing new | 2.9, 3.1 | 4.8, 4.9 | 7.4, 11.8 | 8.4, 8.8 |
+| `verify` | 1.5, 2.0 | 4.5, 4.9 | 7.5, 10.6 | 7.4, 8.4 |
+| `restore` | 6.5 | 9.3 | 26 | 23 |
+
+Encryption costs about 3 s a gigabyte to read back, far more than AES alone would. Neither that nor the 5 to 12 ms a job of a first `take` was profiled.
