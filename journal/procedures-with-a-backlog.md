@@ -53,3 +53,5 @@ With that mended, `restore-0.3.0` passed. On 0e51fb23, with packs and trials, so
 | `restore-f0639de`, `upgrade-0.3.0` | Stopped for lack of time |
 
 The held job's reason is the manual's: after a restore from an earlier release, an administrator must `release` it. The drill does that only after `broker recover`. In `restore-0.4.0` no earlier job started again, which would fit the same cause. With the drill releasing them, `restore-0.5.0` passed on b8df16bd. The other three were not run again.
+
+The drill now releases jobs with that reason, and leaves any other hold to be judged at the end. On 47fd06c8, `restore-0.5.0` and `restore-0.4.0` each passed once, with `--no-backlog`.
