@@ -1,7 +1,7 @@
 # What is left of the teaching week's lost time
 
 **The pool saved as if every departure cost a job its work, and most no longer do.** Mending that took two fifths off what saving costs jobs in CPU and pauses.
-Room, the largest part, is near the least that the twin's CPU classes allow. All figures are simulated.
+The week's twin loses 2.3 to 2.5% on fresh seeds, half of what the server does. Room, the largest part, is near the least that the twin's CPU classes allow. All figures are simulated.
 
 ## The measure first
 
@@ -13,6 +13,7 @@ Room, the largest part, is near the least that the twin's CPU classes allow. All
 | Books that opened or closed on a bell took every halted job's work for lost | Its work stands while its host has it |
 
 Pauses (0.25 to 0.40 s) and restores (1 s a GB) matched already. PyTorch's restore of 2.4 to 5.1 s is not charged.
+Every figure here has those costs. [Saves then got cheaper](cost-of-a-save.md), and the simulator now charges 6.2, 7.9 and 7.9 s a GB, and 1.4 s for the small save. Nothing was run again, and the planner's prices were left.
 
 ## Where each point goes, and the least that it could be
 
@@ -50,6 +51,46 @@ The target pool's are ten afternoon hours on seeds 701 and 702, as the sum of th
 | Without the next two | 3.89 | 3.88 | 2.46 | 0.95 | Room: 1.93 against 1.69 |
 | Without the last, and the two options for links | 3.30 | 4.96 | 2.25 | 1.19 | Restoring and links: 3.27 against 2.90 at the reboot, 0.56 against 0.41 when mixed, and nothing in class hours |
 | All, with erased labs at 800 | 3.35 | 4.09 | | | Room: 1.55 |
+
+## On fresh seeds
+
+Seeds 88301 to 88303. Old is f1e9e2f3 with the mended simulator, and new is f6349f5e. Each week was cut into 32 slices of 4 to 7 hours, each with four hours of warm-up, which flatters the oldest saves.
+**A limit on time cut the slowest slices short.** Old has 158, 152 and 158 of its 168 hours, and new 160, 167 and 167. Old's third seed lost most of its campus's power cut that way, so the gain is not exact. The server ran whole weeks.
+
+| The week | Old | New | Server | Target |
+|---|---|---|---|---|
+| Lost, % | 2.64; 2.54; 2.32 | 2.43; 2.46; 2.27 | 4.67; 4.84; 4.97 | 3, and a third less |
+| CPU and pauses | 0.43; 0.43; 0.42 | 0.26; 0.26; 0.25 | 0.30; 0.29; 0.30 | |
+| Room | 0.91; 1.09; 1.05 | 0.84; 1.07; 0.97 | 1.78; 1.85; 1.94 | |
+| Links | 0.67; 0.67; 0.61 | 0.66; 0.65; 0.63 | | |
+| Redone | 0.36; 0.39; 0.38 | 0.39; 0.39; 0.38 | 1.83; 1.96; 1.92 | |
+| The reboot, in all parts | 0.34; 0.38; 0.33 | 0.39; 0.40; 0.37 | 0.99 | 0.4 |
+| Jobs of 8 GB, % | 7.3; 6.8; 7.9 | 6.8; 8.0; 7.1 | 9.7; 9.4; 12.4 | |
+| Jobs that started over | 3; 9; 5 | **2; 3; 7** | 102; 127; 117 | 0 |
+| The most work that one of those lost, s | 685; 288; 378 | 68; 58; 50 | | |
+| Saves' age, minutes; p99, hours | 43 to 44; 3.6 to 3.7 | **45 to 46; 3.7 to 3.9** | | 45; 2.5 |
+| GB a host a day | 81; 79; 79 | **76; 75; 75** | 133; 131; 132 | 60 |
+| Stranded under churn, of about 3,100 | 5; 7; 4 | **5; 8; 6** | 1; 2; 0 | 1 in 10,000 |
+| At classes, of about 2,500 | 15; 22; 14 | **8; 26; 8** | 0 | 1 in 1,000 |
+| Hours with a campus over 15 points from the pool's busy share, % | 16; 12; 12 | **21; 17; 15** | | 0 |
+| An uplink's worst ten seconds, % of its budget | 148; 96; 116 | 90; 90; 96 | | 100 |
+
+So the gain that holds is the 0.17 points of CPU and pauses. That in room is within the noise, and the reboot costs 0.04 more. The median hour's widest gap between campuses is 5 to 7 points, and the worst 34 to 311, which was not traced.
+Slices so short say nothing of the worst host's writes in a day. The stranded restores were not traced either.
+
+| The target pool's twin, whole days | Old | New | Target |
+|---|---|---|---|
+| Abrupt, lost % | 1.51; 1.66; 1.27 | **1.26; 1.44;** 1.04 | 1.2 |
+| Its jobs of 8 GB | 4.8 | **3.1** | 3 |
+| Mixed | 0.95; 0.95; 0.70 | **0.74; 0.83;** 0.60 | 0.6 |
+| GB a day, mean and worst: abrupt; mixed | 74, 128; 71, 131 | **72,** 120; **66, 129** | 60, 120 |
+| Stranded, of 4,700 restores | 0 | 0 | |
+
+When a lab of 300 lost power, on an eighth of its campus, the median job was down for 19, 8 and 12 s, and **87,** 99 and 99% ran within five minutes.
+Under a backlog, goodput was 97.2% over four hours of two seeds. Neither was run on the old code, and trials came after [their last figures](sharing-hosts.md), so neither gain is these changes' alone.
+
+**What stands in the way.** On the mixed pool, 0.27 of 0.73 points is CPU. Weighing labs' links leaves some labs 90% full and others 55%, and a job on a full host pays for all that its agent does.
+On the abrupt one, 0.70 of 1.25 is work redone, from drafts that lab links keep six minutes old.
 
 ## Tried, and not kept
 

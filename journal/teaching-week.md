@@ -1,7 +1,7 @@
 # The teaching week, and a simulator that can run it
 
 **On the week's twin, Tidepool at first lost 12 to 14% of its jobs' time, and a checkpoint server 5.2%.** The target is 3%. Two thirds of the loss was the undeclared reboot.
-[One later run](#with-reclaims-parking-trials-sharing-and-packs) lost 2.9%. The other figures are simulated, at e5287659, whose scheduling is 0.5.1's but for the first form of [8301](bugs/8301-a-grown-job-misses-its-last-save.md)'s fix.
+[One later run](#with-reclaims-parking-trials-sharing-and-packs) lost 2.9%, and [three since](pacing-by-setbacks.md#on-fresh-seeds) 2.3 to 2.5. The other figures are simulated, at e5287659, whose scheduling is 0.5.1's but for the first form of [8301](bugs/8301-a-grown-job-misses-its-last-save.md)'s fix.
 
 ## The problem
 
