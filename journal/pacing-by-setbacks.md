@@ -13,7 +13,7 @@ The week's twin loses 2.3 to 2.5% on fresh seeds, half of what the server does. 
 | Books that opened or closed on a bell took every halted job's work for lost | Its work stands while its host has it |
 
 Pauses (0.25 to 0.40 s) and restores (1 s a GB) matched already. PyTorch's restore of 2.4 to 5.1 s is not charged.
-Every figure here has those costs. [Saves then got cheaper](cost-of-a-save.md), and the simulator now charges 6.2, 7.9 and 7.9 s a GB, and 1.4 s for the small save. Nothing was run again, and the planner's prices were left.
+Every figure here has those costs. [Saves then got cheaper](cost-of-a-save.md), and the simulator now charges 6.6, 8.2 and 8.3 s a GB, and 1.4 s for the small save. Nothing was run again, and the planner's prices were left.
 
 ## Where each point goes, and the least that it could be
 

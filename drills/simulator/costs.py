@@ -31,7 +31,7 @@ class Costs(Struct, frozen=True, forbid_unknown_fields=True):
     handshake_seconds: float = 0.03
     talk_per_end: float = 0.04  # a connection, and the reports around it
     wire_per_gb: float = 0.9  # at each end
-    take_per_gb: float = 0.35  # to hash the packs that arrive
+    take_per_gb: float = 0.1  # to hash the packs that arrive
     tables_per_gb: float = 0.015  # of the whole state
     write_per_gb: float = 0.45
     written_per_byte_changed: float = 1.25  # compaction included
@@ -40,9 +40,9 @@ class Costs(Struct, frozen=True, forbid_unknown_fields=True):
     read_back_per_gb: float = 0.18
 
     # More for real programs' pages. Noise is sent as it is.
-    survey_per_gb: float = 0.7  # of the whole state, after each capture's pause
-    pack_per_gb: float = 3.0  # on the runner, which also unpacks and compares
-    frames_per_gb: float = 0.7  # of the pages, on each host that receives
+    survey_per_gb: float = 0.45  # of the whole state, after each capture's pause
+    pack_per_gb: float = 2.4  # on the runner, which also unpacks and compares
+    frames_per_gb: float = 0.2  # of the pages, on each host that receives
     unpack_per_gb: float = 1.0  # and hash, in a restore or on a host that a holder serves from its store
 
     # A restore

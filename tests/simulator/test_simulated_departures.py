@@ -35,7 +35,7 @@ def test_a_save_of_real_pages_costs_three_hosts_what_was_measured():
         runner += costs.pack(changed, packing)
         hop = costs.send(changed * packing) + costs.receive(state, changed, packing)
         writing = costs.write_per_gb * costs.written(state * packing, changed * packing) / 2**30
-        assert 7 <= round((runner + 2 * (hop + writing)) / (changed / 1e9), 1) <= 11
+        assert 5.3 <= round((runner + 2 * (hop + writing)) / (changed / 1e9), 1) <= 8.3
 
 
 @with_the_server
