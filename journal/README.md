@@ -35,7 +35,7 @@ These are records of their time. [The manual](../README.md#the-manual) describes
 | | [steering](steering.md) | Priorities, edits, memory and disk that grow, and messages |
 | | [read-only-data](read-only-data.md) | Large inputs that are in no checkpoint |
 | | [sweeps](sweeps.md), [workflows](workflows.md) | One job for each row; jobs that wait for others and read their results |
-| | [executor](executor.md), [executor-compares](executor-compares.md), [snakemake](snakemake.md), [unsent-files](unsent-files.md), [convert](convert.md) | Python functions, Snakemake with its paths and unsent files, and other schedulers' files |
+| | [executor](executor.md), [executor-compares](executor-compares.md), [snakemake](snakemake.md), [unsent-files](unsent-files.md), [brief-steps](brief-steps.md), [convert](convert.md) | Python functions, Snakemake with its paths and unsent files, and other schedulers' files |
 | | [environments-from-files](environments-from-files.md) | A Linux environment from `environment.yml` or `requirements.txt`, on any laptop |
 | | [containers](containers.md) | An image as the job's root, with no privilege and no trust in it |
 | | [kept-checkpoints](kept-checkpoints.md) | Fetching and resuming a stopped job's checkpoint; environments as software |
