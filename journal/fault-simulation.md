@@ -200,6 +200,9 @@ Each mode had passed hundreds of seeds alone. Together, about one seed in a hund
 | 9500171, 9500521 | [Two faults of the new way of leaving](reboots.md#one-way-of-leaving) | |
 
 Four were the checks' own. A guest that makes way may capture ahead of its turn (9200051). A job on trial is owed a save, and not a start (9200054).
-A late host can bring the first lab that is not erased (9200084). And a job does not wait for an old host that lacks a feature that it needs (9400947).
+A late host can bring the first lab that is not erased (9200084). And an old host that lacks a job's feature does not suit it (9400947, 9960176, 9980078).
+
+4,140 fresh seeds were run in over ten mixes of modes while these were mended, and 30 failed. Of failures with one message in one mode, only one or two were traced.
+The last 260, on the code with every fix, pass. The 10,000 that were wanted would take about four hours of one core.
 
 The mutant `a_line_outlasts_a_save` was caught as soon as a host was told, and so never reached the ledger's check of rule 6. A second now keeps the line from the hosts, and does.

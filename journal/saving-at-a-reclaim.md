@@ -29,6 +29,9 @@ A capture is now given up if one copy, alone on its links, would take longer tha
 With both cores busy for 5 s, one job of 64 MB was stopped in 0.08, 0.08 and 0.24 s, and four of 32 MB in 0.30 s. That misses 0.1 s, as the engine must first get the CPU.
 The job has the lowest priority meanwhile, and the owner had 96.7 to 98.7% of her cores over those 5 s. Her activity and her load are noticed no sooner than before, and then take the same path.
 
+At a load of 10 to 15, three runs each, the stop took 0.063 s (0.078 at worst) for the job of 1 GB, and 0.083 (0.096) for the four. With both cores busy it took 0.28 to 0.37 s.
+But until then a job had at most 5 ms of CPU, and the owner waited at most 47 ms for a core. Giving the engine her priority would stop the job sooner only by taking more from her, so that was not built.
+
 A program took 3.4 GB of a cgroup of 4 GB that it shared with the host and a job of 1 GB: as the job stopped, during its capture, and after that. As root and as a user, the cgroup's peak was at most 3.5 GB, so she never met its limit.
 She took within 15% of her time alone in five of the six runs. In the sixth, as a user with other work on those cores, she took 8.1 s against 1.9, and that was not repeated.
 The cgroup was of version 1, so jobs' limits were only sampled. The service's own cgroups, and a whole machine that runs short, have not been tried.

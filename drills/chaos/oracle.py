@@ -629,7 +629,7 @@ class Oracle:
 
         def suits(host: Desktop) -> bool:
             is_large = record.needs.within(host.offer.total) and self._labels[job] <= set(host.labels)
-            return is_large and self.can_start(record, host)
+            return is_large and self.can_start(record, host) and host.offer.suits(self.lineage.spec_of(job))
 
         def is_news(host: Hardware) -> bool:
             """It has come to suit the job, and has not told the pool so, or only just."""
