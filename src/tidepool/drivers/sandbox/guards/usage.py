@@ -49,7 +49,9 @@ def check_memory(pids: list[int], launch: Launch) -> Outcome | None:
     limit = memory_limit(launch) if pids else launch.limits.memory
     segments, detached = _system_v(pids[0]) if pids else (0, 0)
     # The second count is slower, and shares out the pages that forked processes have in common.
-    for file, names in (("status", ("RssAnon", "RssShmem")), ("smaps_rollup", ("Pss_Anon", "Pss_Shmem"))):
+    # It is repeated, since the share of one that ends meanwhile is counted again under the others.
+    shares = "smaps_rollup", ("Pss_Anon", "Pss_Shmem")
+    for file, names in (("status", ("RssAnon", "RssShmem")), shares, shares):
         private, shared = (kilobytes << 10 for kilobytes in _totals(_address_spaces(pids), file, names))
         shared = max(shared - files, 0)
         if launch.memory_room and file != "status":  # the directory may have grown since it was measured
