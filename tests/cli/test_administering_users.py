@@ -97,3 +97,5 @@ def test_a_client_file_that_has_expired_is_replaced(run, tmp_path):
     with Client(tmp_path / "files" / "brief.toml") as client:
         assert client.me().name == "brief"
     assert "wrote 0 client files" in run(*add).stdout
+    (tmp_path / "files" / "brief.toml").write_text("")
+    assert "left as it is" in run(*add).stderr

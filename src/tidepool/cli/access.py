@@ -98,8 +98,12 @@ def token_users(file: Path, into: Path, expires: float | None) -> None:
     click.echo(f"Added {added}, and wrote {counted(len(configs), 'client file')} in {into}.{kept}")
 
 
-def _token_in(file: Path) -> TokenId:
-    return id_of(hash_token(ClientConfig.load(file).token))
+def _token_in(file: Path) -> TokenId | None:
+    try:
+        return id_of(hash_token(ClientConfig.load(file).token))
+    except TidepoolError as error:
+        note(f"{error.message} It is left as it is. Delete it to have a new one written.")
+        return None
 
 
 @token.command("host")
