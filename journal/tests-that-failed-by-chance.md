@@ -50,3 +50,11 @@ Three more were changed without a failure. Brokers took a port of 127.0.0.1 that
 **A wrong guess** was that many tests assert what they have not waited for. Delays found two. Repeating the tests that disturb a job at random moments, and looking more often, found faults of the product.
 
 **Left.** Some tests need a job to get on within seconds: those of time limits, of `check --within`, and of calls under constant snapshots. Five such failed under the longer delays, and one on starved cores, where the longest test also ran out of time. Jobs have the idle class on the disk too, which `mq-deadline` may keep waiting for 10 s.
+
+## Three in one run of 0.6.0
+
+| Test | Cause | Done |
+|---|---|---|
+| `ps` through a relay | It met a snapshot, and listed the engine among the job's processes. | `ps` shows only what is below the reaper. |
+| A displaced job that shares memory | The host never offered its resident's unused memory. By reading, one slow measure of a job ended its lending for good. That it happened here was not shown. | It takes two in a row. |
+| A job that exits with 85 all the time | One of its runs had no save and no decline. It did not come again in 66 runs. | Nothing |

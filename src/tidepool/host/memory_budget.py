@@ -36,6 +36,7 @@ class _Lender:
     launch: Launch
     peak: int = 0
     lends: int = 0
+    was_slow: bool = False  # to measure, the last time
 
     @property
     def fill_rate(self) -> int:
@@ -54,8 +55,12 @@ class _Lender:
             taken = max(use.measure(), use.memory + (use.directory if self.launch.memory_room else 0))
         except OSError:
             return 0
-        is_quick = time.thread_time() - began < SLOWEST_MEASURE_SECONDS
-        self.peak = max(self.peak, taken if is_quick else self.promised)
+        is_slow = time.thread_time() - began >= SLOWEST_MEASURE_SECONDS
+        # One slow measure may be the machine's doing, and must not end its lending for good.
+        self.peak = max(self.peak, self.promised if is_slow and self.was_slow else taken)
+        self.was_slow = is_slow
+        if is_slow:
+            return 0
         margin = int(self.fill_rate * LOOK_SECONDS[0]) + 2 * UNNOTICED_BYTES
         return max(self.promised - self.peak - margin, 0) // UNNOTICED_BYTES * UNNOTICED_BYTES
 

@@ -79,7 +79,7 @@ class Life(ABC, Generic[R]):
         use = self._launch.use
         use.init = lambda: run.init if (run := self._run) else None
         use.pids = lambda: run.pids() if (run := self._run) else []
-        use.own_pids = lambda: run._left() if (run := self._run) else []
+        use.own_pids = lambda: run.own_pids() if (run := self._run) else []
         use.measure = lambda: usage.memory_taken(self._bwrap, self._launch, use.pids())
 
     def _clear_away(self) -> None:

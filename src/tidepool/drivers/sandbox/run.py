@@ -128,6 +128,10 @@ class Run(ABC):
     def pids(self) -> list[int]:
         return process_tree.tree(init) if (init := self.init) else []
 
+    def own_pids(self) -> list[int]:
+        """As its user is shown them."""
+        return self._left()
+
     def main(self) -> int | None:
         """The command's own process, which process 1 lists before the orphans that it adopts."""
         init = None if self.is_lingering else self.init

@@ -94,6 +94,15 @@ class SnapshotRun(Run):
             return not self.is_lingering  # until then a restore would forget its logs
         return self._code is not None and not self._is_success(self._code)
 
+    def own_pids(self) -> list[int]:
+        """The engine and its rehearsals run beside the reaper, and the job below it."""
+        for pid in process_tree.children(self.init) if self.init else ():
+            if (status := process_tree.read_fields(f"/proc/{pid}/status")) and _inner_pid(
+                status
+            ) == REAPER_PID:
+                return process_tree.tree(pid)[1:]
+        return self._left()
+
     def _left(self) -> list[int]:
         statuses = {pid: process_tree.read_fields(f"/proc/{pid}/status") for pid in super()._left()}
         return [pid for pid, each in statuses.items() if not each or not 0 < _inner_pid(each) <= REAPER_PID]
