@@ -35,3 +35,13 @@ def test_it_gives_the_memory_back_and_repeats_no_work(up):
     world.finish(job)
     assert (len(world.instances(resident)), world.status(resident).state) == (1, "running")
     assert world.status(job).retries_used == 0
+
+
+@pytest.mark.parametrize("checkpoint", ["snapshot"])
+def test_a_save_in_its_first_instant_knows_its_memory(up):
+    world = up()
+    job = world.submit("--checkpoint-every", "1h", "--", "sleep", "1000")
+    world.status(job, lambda view: view.state == "running")
+    world.client.save(job)
+    [listed] = world.client.jobs()
+    assert listed.saved_checkpoint and listed.peak_memory

@@ -123,9 +123,13 @@ class Job:
 
     async def finish(self, gap=None, moves=0, lost_after=()):
         """Saves it after every `gap` seconds, and kills and restores it after the first `moves` saves."""
-        while not (outcome := await self._run_for(gap)):
+        wait = gap
+        while not (outcome := await self._run_for(wait)):
+            wait = gap
             try:
-                if saved := await self.save():
+                if not (saved := await self.save()):
+                    wait = gap / 8  # a run has just ended, and a whole gap could meet the end of each
+                else:
                     if self.saves <= moves:
                         await asyncio.sleep(gap / 2)  # work that is lost with the host
                         for seconds in lost_after:

@@ -67,6 +67,7 @@ class Use:
     saving_seconds: float = 0.0  # that the job has lost
     # The memory that it takes now, with any directory that is there. It blocks, and is set once the job runs.
     measure: Callable[[], int] | None = None
+    note_peaks: Callable[[], None] = lambda: None  # it blocks
     init: Callable[[], int | None] = lambda: None  # the first of `pids`, which is quicker to find
     pids: Callable[[], list[int]] = list  # of the sandbox, once the job runs
     own_pids: Callable[[], list[int]] = list  # without the sandbox's

@@ -81,6 +81,12 @@ class Life(ABC, Generic[R]):
         use.pids = lambda: run.pids() if (run := self._run) else []
         use.own_pids = lambda: run.own_pids() if (run := self._run) else []
         use.measure = lambda: usage.memory_taken(self._bwrap, self._launch, use.pids())
+        use.note_peaks = self._note_peaks
+
+    def _note_peaks(self) -> None:
+        pids = self._launch.use.pids()
+        usage.check_memory(pids, self._launch)  # the next look judges it
+        usage.note_peaks(pids, self._launch)
 
     def _clear_away(self) -> None:
         self._logs.hide()
