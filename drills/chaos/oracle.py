@@ -71,7 +71,8 @@ class Oracle:
         )  # hosts that the ledger has known to have it
         self._grants: dict[tuple[JobId, int], Placement] = {}
         self._lent: defaultdict[JobId, set[int]] = defaultdict(set)  # the first of each block of epochs
-        self._began_under: dict[Placement, object] = {}  # the runner and save, for a trial with a lent epoch
+        # The runner and save, for a trial with a lent epoch
+        self._began_under: dict[Placement, tuple[Placement | None, Checkpoint | None]] = {}
         self._named_ahead: set[Key] = set()  # as drafts, by a controller without a broker
         self._runners: set[tuple[JobId, int]] = set()
         self._answered: dict[tuple[JobId, int], int] = {}  # by epoch, since a stale runner goes on for a time
@@ -395,7 +396,10 @@ class Oracle:
             self._check_save(old, new)
         for placement in _line(new):
             if placement not in _line(old) and (began_under := self._began_under.get(placement)):
-                is_in_time = began_under == (old.runner, old.checkpoint)
+                has_it = self._began_with_save(self.runs[placement.ticket], old)
+                is_in_time = began_under[0] == old.runner and (began_under[1] == old.checkpoint or has_it)
+                if began_under[1] != old.checkpoint:
+                    self._world.note("a trial outlasted a save that it descends from")
                 require(is_in_time, "rule 6", f"a trial of {job} outlasted a save or a takeover")
                 self._world.note("the ledger took in a trial that it had not started")
         for placement, draft in _drafts(new).items():
@@ -415,6 +419,13 @@ class Oracle:
                 self._check_all_gone(new)
             elif new.reason_code == Reason.CANNOT_SET_UP:
                 self._check_cannot_set_up(old)
+
+    def _began_with_save(self, run: Run, record: JobRecord) -> bool:
+        """From that very capture or a later one, and with every line of it."""
+        if not (run.origin and record.checkpoint and run.origin.number >= record.checkpoint.number):
+            return False
+        lines = self._captures[run.job, record.checkpoint][1].lines
+        return run.began_with[: len(lines)] == lines
 
     def _check_output(self, old: JobRecord, new: JobRecord) -> None:
         job, before, after = new.id, self.output(old), self.output(new)

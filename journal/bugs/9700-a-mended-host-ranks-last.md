@@ -13,3 +13,5 @@ State: fixed. It cost time, and no answer.
 | Count no failure that is the host's own | Not built. A host that always refuses would get every try. |
 | Rank a failed start below everything | Not built, for the same reason. |
 | **A fixed extra weight** | Kept. A host that stays broken gets three more tries at most. One that has failed the job far oftener is still tried late. |
+
+**The same held for restores.** In seed 110000699 three hosts could not restore a job, and the one that could had twice gone down under it. A failed restore now has the same weight, and that seed's job is through at 230 s.

@@ -221,3 +221,21 @@ def test_a_host_cannot_make_itself_a_trial():
     liar.agent.link.send(replace(holding, copies=(now.checkpoint,), ahead=sealed(forged, "a guess")))
     pool.run(5)
     assert record(pool, job).last_epoch == 1
+
+
+@pytest.mark.parametrize("seconds", [11, 40], ids=["from that save", "from a later draft"])
+def test_a_line_outlasts_a_save_whose_answer_was_lost_in_the_cut(seconds):
+    pool, job = on_north(grid("north", 5, 2))
+    known = pool.controllers["north-site"].core._campuses["north"].state.jobs[job]
+    assert pool.run_until(lambda: record(pool, job).checkpoint != known.ledger.checkpoint, 60, step=0.0005)
+    cut_off(pool)
+    pool.run(seconds)
+    pool.runner(job).power_off()
+    pool.run(300)
+    _, trial = pool.starts(job)
+    assert known.ledger.checkpoint != record(pool, job).checkpoint
+    assert (trial.origin == record(pool, job).checkpoint) == (seconds == 11)
+    pool.heal()
+    pool.until(lambda: record(pool, job).epoch > 1, 300)
+    pool.finish(job)
+    assert pool.oracle.output(record(pool, job)) == trial.lines

@@ -91,3 +91,27 @@ def test_a_restore_passes_over_a_host_on_which_its_next_snapshot_would_not_fit()
     pool.machines[first.name].kill()
     pool.finish(job)
     assert pool.starts(job)[-1].machine.node == large.name
+
+
+def test_it_soon_goes_back_to_the_one_host_that_restores_it_and_has_only_lost_it():
+    pool = Pool(grid("north", 3, 2))
+    job = pool.saved_job(checkpoint="snapshot")
+    able = pool.runner(job)
+    others = [each for each in pool.machines.values() if each is not able]
+    for machine in others:
+        machine.fails_restores = True
+        machine.lend(False)
+    for _ in range(3):
+        pool.until(lambda: able.agent.executing)
+        pool.run(1)
+        able.lend(False, may_save=False)
+        pool.run(1)
+        able.lend(True)
+    able.lend(False, may_save=False)
+    before = len(pool.starts(job))
+    for machine in others:
+        machine.lend(True)
+    pool.until(lambda: len(pool.starts(job)) > before)
+    able.lend(True)
+    pool.until(lambda: able.agent.executing, 600)
+    assert len(pool.starts(job)) - before <= 2 * len(others)

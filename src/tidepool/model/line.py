@@ -130,11 +130,8 @@ def joined(record: JobRecord, ahead: JobRecord) -> JobRecord:
     ):
         return record  # one of them is from writes that the ledger has lost
     is_stopped = record.state in FINAL_STATES or record.state is JobState.HELD or record.awaits_turn
-    is_as_it_was = (ahead.runner, ahead.epoch, ahead.checkpoint) == (
-        record.runner,
-        record.epoch,
-        record.checkpoint,
-    )
+    # A save's answer may have been lost. A trial from that capture or a later one still descends from it.
+    is_as_it_was = (ahead.runner, ahead.epoch) == (record.runner, record.epoch)
     levels: list[tuple[Placement | None, JobRecord | Trial]] = [(ahead.runner, ahead)]
     for placement, level in [] if is_stopped else levels + [(each.placement, each) for each in ahead.trials]:
         if placement and placement in placements_of(new):

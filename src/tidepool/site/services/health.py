@@ -199,11 +199,13 @@ class Health:
         return list(dict.fromkeys((*recorded, *(known.failures if known else ()))))
 
     def times_failed_on(self, job: Job, host: Host) -> int:
-        """A failed start counts for more, as a program stays missing, while a host's own trouble passes."""
+        """A failed start or restore counts for more, as its cause stays, while a host's trouble passes."""
         known = self._jobs.get(job.id)
         if known is None or host not in known.failures:
             return 0
-        return known.counts.get(host, 0) + REPEATED * (known.failures[host].kind is Kind.START)
+        last = known.failures[host]
+        will_repeat = last.kind is Kind.START or last.outcome.cause is Cause.CANNOT_RESTORE
+        return known.counts.get(host, 0) + REPEATED * will_repeat
 
     def last_failure(self, job: Job) -> Failure | None:
         known = self._jobs.get(job.id)
