@@ -149,7 +149,7 @@ def _jobs(events: list[Event]) -> dict[str, _Job]:
             case record.Output(final=True):
                 job = jobs[event.job]
                 over = job.views[-1].get("ended_at") if job.views else None
-                is_unfollowed = over is not None and event.sent > over + _UNFOLLOWED_SECONDS
+                is_unfollowed = over and not event.is_awaited and event.sent > over + _UNFOLLOWED_SECONDS
                 job.ended = min(job.ended, over if over and is_unfollowed else event.at)
             case record.History():
                 jobs[event.job].instances = [each for each in event.instances if not each["on_trial"]]

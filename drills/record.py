@@ -77,6 +77,7 @@ class Output(Entry, frozen=True):
     data: bytes  # of stdout
     length: int
     final: bool
+    is_awaited: bool = True  # false if a large run's client asked only once the job was over
 
 
 class History(Entry, frozen=True):

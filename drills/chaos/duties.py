@@ -16,7 +16,7 @@ from drills.chaos.users import Users
 from drills.chaos.verdict import require
 from drills.chaos.world import World
 from tidepool.broker.core import BrokerCore
-from tidepool.model.job import FINAL_STATES, JobRecord, JobState
+from tidepool.model.job import FINAL_STATES, JobRecord, JobState, Placement
 from tidepool.model.spec import JobSpec
 from tidepool.policy.links import Plans
 from tidepool.policy.timetable import closes_in
@@ -51,7 +51,7 @@ class Duties:
             for each in world.machines.values()
             if each.agent and not (each.is_revoked or each.trouble or {each.node, each.desktop.lab} & drained)
         ]
-        runs = {each.id: self._live_run(each) for each in active}
+        runs = {each.id: self._live_run(each.trial or each.runner) for each in active}
         unplaced = [
             each
             for each in active
@@ -80,13 +80,18 @@ class Duties:
                 yield from self._unrepaired(record, run, hosts)
             if run and run.is_executing and run.lacks_disk_until == inf:
                 yield from self._outgrown(record, specs[record.id], run, idle)
-            is_due = run and (record.trial or (run.is_executing and specs[record.id].checkpoint_every))
-            if run and is_due and self._can_save(record, run, hosts):
+            yield from self._unsaved(record, specs[record.id], hosts)
+
+    def _unsaved(self, record: JobRecord, spec: JobSpec, hosts: list[Machine]) -> Iterator[str]:
+        """A trial is always owed a save. A live runner below it is still owed its own."""
+        runner, trial = self._live_run(record.runner), self._live_run(record.trial)
+        is_due = runner and runner.is_executing and spec.checkpoint_every
+        for run in filter(None, (runner if is_due else None, trial)):
+            if self._can_save(record, run, hosts):
                 yield f"{record.id} could have been saved in epoch {run.epoch} after {record.checkpoint}"
 
-    def _live_run(self, record: JobRecord) -> Run | None:
-        top = record.trial or record.runner
-        run = self._world.oracle.runs.get(top.ticket) if top else None
+    def _live_run(self, placement: Placement | None) -> Run | None:
+        run = self._world.oracle.runs.get(placement.ticket) if placement else None
         agent = self._world.machines[run.machine.node].agent if run else None
         worker = agent.workers.get(run.ticket) if run and agent else None
         return (

@@ -113,6 +113,8 @@ class Machine(Hardware):
     ) -> None:
         if self.agent is agent:
             self._befall("its host shut down")
+            for worker in agent.workers.values():
+                worker.run.must_park = True
             agent.process.run(agent.tell, events.Leaving(going))
             if agent.process.is_running and not agent.core.may_leave(
                 agent.process.now, is_heard=bool(agent.link.visits)

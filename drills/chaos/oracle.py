@@ -586,11 +586,15 @@ class Oracle:
                 and now > self._changed_at[other.id] + notice
             )
             fits = waits and other.needs.within(new.needs) and self._labels[other.id] <= set(host.labels)
-            fits = fits and self.can_start(other, host) and host.offer.suits(self.lineage.spec_of(other.id))
+            fits = fits and self.can_start(other, host) and not self._is_too_old(host, other.id)
             # A new job that resumes another's snapshot is a restore too, and no other such goes before it.
             is_ahead = other.epoch > 0 or (other.campus == host.campus and not self.bound_to(new))
             passed_over = fits and not other.faults and is_ahead
             require(not passed_over, "rule 13", f"{new.id} got a slot while {other.id} waited to be restored")
+
+    def _is_too_old(self, host: Desktop, job: JobId) -> bool:
+        """It does not ask `Offer.suits`, which would excuse whatever the product wrongly rules out."""
+        return host.is_old and not set(self.lineage.spec_of(job).features) <= set(host.offer.features)
 
     def _seconds_to_cross(self, record: JobRecord, host: Desktop) -> float:
         """A restore takes a far slot at the latest once it has waited as long as its copy would take."""
@@ -640,7 +644,7 @@ class Oracle:
 
         def suits(host: Desktop) -> bool:
             is_large = record.needs.within(host.offer.total) and self._labels[job] <= set(host.labels)
-            return is_large and self.can_start(record, host) and host.offer.suits(self.lineage.spec_of(job))
+            return is_large and self.can_start(record, host) and not self._is_too_old(host, job)
 
         def is_news(host: Hardware) -> bool:
             """It has come to suit the job, and has not told the pool so, or only just."""

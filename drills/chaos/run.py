@@ -26,6 +26,7 @@ class Run:
     is_executing: bool = False
     fate: Outcome | None = None  # how its command really ended
     mishap: str = ""  # what happened to it from outside
+    must_park: bool = False  # its agent has been told to stop
     platform: Platform | None = None  # its host's at its start, if it is saved as snapshots
     memory: int = 0  # that it uses
     has_place: bool = False  # on a host that shares, from its preparation until it stops

@@ -93,7 +93,7 @@ class Worker:
                 self._answer_soon()
             case effects.Capture():
                 has_cause = bool(self.run.mishap) or self._world.oracle.must_make_way(self.run)
-                must_stop = (effect.stays_stopped or effect.parks) and has_cause
+                must_stop = (effect.stays_stopped and has_cause) or (effect.parks and self.run.must_park)
                 self._world.oracle.capturing(
                     self.run, effect.epoch, effect.number, must_stop or self._is_near_limit(effect)
                 )

@@ -136,14 +136,16 @@ class Researchers:
             await self._close(job, await self._read_to_end(job) if followed is None else followed)
 
     async def _read_to_end(self, job: Job) -> bytes:
-        followed = b""
+        followed, is_awaited = b"", not job.is_over or len(self.jobs) <= _SMALL_RUN_JOBS
         while True:
             sent = time.time()
             wait = _FOLLOW_SECONDS if len(self.jobs) <= _SMALL_RUN_JOBS else _LARGE_RUN_FOLLOW_SECONDS
             part = await job.api.get(f"/v1/jobs/{job.id}/output", offset=len(followed), wait=wait)
             data = base64.b64decode(part["data"])
             if data or part["final"]:
-                self._record.write(Output(sent, job.id, len(followed), data, part["length"], part["final"]))
+                self._record.write(
+                    Output(sent, job.id, len(followed), data, part["length"], part["final"], is_awaited)
+                )
             followed += data
             if part["final"] and len(followed) >= part["length"]:
                 return followed

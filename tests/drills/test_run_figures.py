@@ -35,6 +35,14 @@ def test_lost_time_is_weighted_by_length_and_an_unfinished_job_is_all_lost():
     assert found.problems == ["2 was not done in time. It was running: "]
 
 
+@pytest.mark.parametrize(("is_awaited", "lost"), [(True, 0.1), (False, 0.0)])
+def test_an_end_that_is_shown_late_is_lost_time_unless_nobody_was_asking(is_awaited, lost):
+    submit, status, _, *rest = job("1", 90, 0, 100)
+    over = record.Status(91, "1", status.view | {"ended_at": 90}, at=91)
+    output = record.Output(99, "1", 0, b"", 0, True, is_awaited, at=100)
+    assert figures(submit, status, over, output, *rest).lost_time == pytest.approx(lost)
+
+
 def test_waiting_is_lost_only_while_a_slot_stands_free():
     found = figures(*job("1", 50, 0, 50), *job("2", 40, 60, 100), slots=1)
     assert found.lost_time_by_job.worst == pytest.approx(1 - 40 / 50)
