@@ -11,6 +11,7 @@ from pathlib import Path
 from tidepool import process_tree
 from tidepool.drivers.sandbox.freezer.waking import wake
 
+_LOADING_SECONDS = 5.0
 _DYING_SECONDS = 30.0
 
 
@@ -27,12 +28,15 @@ class NodeProcess:
                 start_new_session=True,
                 env=os.environ | {"OPENBLAS_NUM_THREADS": "1"},  # or numpy starts a thread a core
             )
+        self._started_at = time.monotonic()
+        self._was_still_loading = False  # when it was told to stop
         self._frozen: list[int] = []
         self._killed: dict[int, str] = {}  # and when each began, since a dead one's id is soon another's
 
     @property
     def exit_code(self) -> int | None:
-        return self._process.poll()
+        code = self._process.poll()
+        return 0 if self._was_still_loading and code == -signal.SIGTERM else code
 
     def freeze(self) -> None:
         """Leaves out a tracer that is stopped for a capture. While it stays so, no SIGCONT wakes its job."""
@@ -57,6 +61,10 @@ class NodeProcess:
                 _send(pid, signal.SIGKILL)
 
     def terminate(self) -> None:
+        """A node that is still loading has no handler and no jobs. The signal ends it, as systemd allows."""
+        caught = int(process_tree.read_fields(f"/proc/{self._process.pid}/status").get("SigCgt", "0"), 16)
+        is_young = time.monotonic() < self._started_at + _LOADING_SECONDS
+        self._was_still_loading = is_young and not caught & 1 << signal.SIGTERM - 1
         self._process.terminate()
 
     def thaw(self) -> None:

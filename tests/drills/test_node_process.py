@@ -3,6 +3,7 @@
 import asyncio
 import sys
 import time
+from math import inf
 from pathlib import Path
 
 import pytest
@@ -61,6 +62,21 @@ def test_a_killed_node_is_gone_though_another_process_has_its_id(tmp_path, monke
     monkeypatch.setattr(processes, "_read", lambda path: Path("/proc/1/stat").read_text())
     monkeypatch.setattr(processes.time, "sleep", lambda seconds: pytest.fail("It waits for the other."))
     node.wait_until_gone()
+
+
+@pytest.mark.parametrize(
+    ("trap", "loading_seconds", "code"),
+    [("", inf, 0), ("", 0, -15), ("trap 'trap - TERM; kill $$' TERM;", inf, -15)],
+)
+def test_only_a_node_that_is_still_loading_may_die_of_its_stop(
+    tmp_path, monkeypatch, trap, loading_seconds, code
+):
+    monkeypatch.setattr(processes, "_LOADING_SECONDS", loading_seconds)
+    node = NodeProcess(["sh", "-c", f"{trap} echo up; while :; do sleep 0.01; done"], tmp_path / "log")
+    until((tmp_path / "log").read_text)
+    node.terminate()
+    until(lambda: node.exit_code is not None)
+    assert node.exit_code == code
 
 
 if __name__ == "__main__":
