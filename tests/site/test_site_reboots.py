@@ -195,3 +195,16 @@ def test_a_job_that_ends_as_everything_reboots_does_not_run_again():
     pool.heal()
     pool.until_state(job, "succeeded", 400)
     assert pool.oracle.output(pool.oracle.records[job]) == pool.starts(job)[0].lines
+
+
+def test_hosts_that_are_overdue_are_not_awaited_behind_one_that_stays():
+    stays, *others = (pool := new_pool()).machines.values()
+    detector = pool.controllers["north-site"].core._campuses["north"].state.detector
+    stays.agent.core.may_leave = lambda now, is_heard: False
+    reboot(pool, stays)
+    pool.run(1)
+    for machine in others[:2]:
+        reboot(pool, machine, 1e6)
+    pool.until(detector.are_many_due)
+    pool.until(lambda: not detector.are_many_due(), 500)
+    assert stays.agent

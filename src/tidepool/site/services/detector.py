@@ -111,6 +111,8 @@ class FailureDetector:
         """Then those that are left cannot take their jobs and copies, and may be about to go too."""
         while self._due and not self.is_due_back(first := next(iter(self._due))):
             del self._due[first]
+        if self._due and first.in_touch:  # one that stays for the others would hide those that are overdue
+            self._due[first] = self._due.pop(first)
         hosts = sum(len(lab.hosts) for lab in self._fleet.home_labs if not lab.is_erased)
         return len(self._due) > max(1.0, MANY_DUE * hosts)
 
