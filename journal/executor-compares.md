@@ -73,6 +73,12 @@ Comparing the process's state after a call was ruled out, as libraries' state ca
 For the same reason, Python's hooks now stay if a library has any of its own: the first version dropped the `acquire` of a lock that such a hook releases.
 `drills.batches map` passed, through the kills of 19 busy hosts and 10 leaders.
 
+## What a second reader found in the forks
+
+- **Only Python's threads were counted.** Where an import had started a native one, the forks lacked it. A module that served its calls from such a thread gave 11 wrong answers of 12, and one that had used Polars hung until its batch overran. `/proc` is now counted, after a trial fork, as OpenBLAS ends its threads when it sees one. Only jemalloc's is passed over, or every import of pandas with PyArrow would cost a job for each call. Importing Polars does cost that.
+- **What a call printed from C was lost,** in 11 calls of 12, as a fork's `_exit` flushes nothing. C's streams are now flushed.
+- No way was found to make a call that the proof takes for pure change another.
+
 ## Left
 
 - The state of installed libraries is not compared, beyond the settings that the manual lists. An object that can be pickled is taken to be what its pickle says.

@@ -81,6 +81,13 @@ def test_nothing_is_asked_of_an_origin_that_is_not_allowed(ada, origin):
     assert not list(ada.jobs())
 
 
+def test_a_folder_or_part_of_a_dataset_is_refused(ada, origin):
+    origin.files["/pub/runs"] = redirect("runs/")
+    origin.files["/pub/runs/"] = lambda handler: handler.begin(200, 0, **{"Content-Type": "text/html"})
+    assert "is a folder" in refusal(Code.INVALID, ada.submit, TRUE, data=[f"{origin.url}/pub/runs"])
+    assert "whole dataset" in refusal(Code.INVALID, ada.submit, TRUE, data=["pool:runs/first"])
+
+
 def test_a_file_leaves_its_origin_once_and_a_job_keeps_what_it_was_given(ada, origin, content):
     origin.files = {"/pub/a%20b": redirect("real"), "/pub/real": OLD}
     address = f"{origin.url}/pub/a b"

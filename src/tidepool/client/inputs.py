@@ -183,6 +183,8 @@ def pool_sources(data: Iterable[Path | str], taken: Iterable[str]) -> dict[str, 
     for each in (as_text(str(each)) for each in data if is_address(each) or dataset_named(each) is not None):
         if is_address(each):
             require_address(each)
+        elif "/" in each:
+            raise TidepoolError(Code.INVALID, f"A job gets a whole dataset, as pool:NAME, not {each[:80]!r}.")
         if sources.setdefault(name := data_name(each), each) != each:
             raise TidepoolError(Code.INVALID, f"Two different things would both be /data/{name}.")
     return {name: source for name, source in sources.items() if source}

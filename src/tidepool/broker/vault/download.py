@@ -91,6 +91,7 @@ class Download:
                 elif answer.status == HTTPStatus.NOT_MODIFIED and known and "If-None-Match" in headers:
                     return known.bundle
                 else:
+                    self._refuse_listing(answer, url)
                     self._begin(answer, source, is_resumed="Range" in headers)
                     await self._take(answer, url, leave)
                     return None
@@ -112,6 +113,11 @@ class Download:
             return parse_url(urljoin(url.whole, location))
         except (TidepoolError, ValueError):
             raise self._failure("it redirects to an address that cannot be used") from None
+
+    def _refuse_listing(self, answer: aiohttp.ClientResponse, url: Url) -> None:
+        """A web server adds the slash to a folder's address, and then answers with a page of its names."""
+        if answer.content_type == "text/html" and url.path.endswith(f"/{self._url.path.rpartition('/')[2]}/"):
+            raise self._failure("it is a folder. Name one file, such as an archive")
 
     def _begin(self, answer: aiohttp.ClientResponse, source: str, is_resumed: bool) -> None:
         """Pieces of two answers are joined only if the origin vouches that they are of one file."""

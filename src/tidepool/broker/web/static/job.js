@@ -67,8 +67,8 @@ const filledIn = (command, row) =>
 function arrayFacts({ needs, peak_memory: memory, peak_disk: disk, seconds_left: left }) {
   const figures = [
     left && figure("Time left", `about ${duration(left)}`, "by the jobs that have succeeded"),
-    memory && figure("Peak memory", size(memory), `of ${size(needs.memory)}, in any one job`),
-    disk && figure("Peak disk", size(disk), `of ${size(needs.disk)}, in any one job`),
+    memory && figure("Peak memory", size(memory), `in any one job; each starts with ${size(needs.memory)}`),
+    disk && figure("Peak disk", size(disk), `in any one job; each starts with ${size(needs.disk)}`),
   ].filter(Boolean);
   return figures.length > 0 && html("section", { class: "card summary", "data-key": "facts" }, html("dl", "figures small", figures));
 }

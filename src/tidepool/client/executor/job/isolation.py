@@ -4,6 +4,7 @@ Each runs in a fork, and what it leaves in files is undone. If that cannot be ex
 calls, and the caller sends the rest again.
 """
 
+import ctypes
 import fcntl
 import gc
 import os
@@ -25,6 +26,8 @@ Result = TypeVar("Result")
 _SCRATCH = "/tmp", "/var/tmp", "/dev/shm"  # which are the job's own
 _KEPT_BYTES = 1 << 20  # of a file that the imports have left open for writing, such as a log
 _TICK_SECONDS = 0.01  # of the clock that stamps files
+_DISPENSABLE_THREAD = b"jemalloc_bg_thd\n"  # which comes with PyArrow, and only frees memory early
+_flush_c_streams = ctypes.CDLL(None).fflush
 
 
 class _OpenFile(NamedTuple):
@@ -49,7 +52,7 @@ class Isolation:
         has_a_pipe = any(
             stat.S_IFMT(each.st_mode) in (0, stat.S_IFIFO, stat.S_IFSOCK) for each in opened.values()
         )
-        if has_a_pipe or threading.active_count() > 1 or b" rw-s " in Path("/proc/self/maps").read_bytes():
+        if has_a_pipe or b" rw-s " in Path("/proc/self/maps").read_bytes() or _would_lack_a_thread():
             return False
         for number, status in opened.items():
             if stat.S_ISREG(status.st_mode):
@@ -67,7 +70,7 @@ class Isolation:
 
     def run(self, work: Callable[[], Result]) -> Result:
         """A crash raises, which fails the batch. That is then split."""
-        _flush()
+        flush()
         start = os.lseek(self._results, 0, os.SEEK_END)
         if not (child := os.fork()):
             try:
@@ -78,7 +81,7 @@ class Isolation:
                 rest = pickle.dumps(work())
                 while rest:
                     rest = rest[os.write(self._results, rest) :]
-                _flush()
+                flush()
             finally:
                 os._exit(0)
         os.waitid(os.P_PID, child, os.WEXITED | os.WNOWAIT)
@@ -119,6 +122,26 @@ class Isolation:
         return status.st_mode, status.st_ino, status.st_size, status.st_ctime_ns
 
 
+def _would_lack_a_thread() -> bool:
+    """Native ones too, for which a fork would wait for ever. OpenBLAS ends its own when it sees a fork."""
+    if threading.active_count() > 1:
+        return True
+    if _count_threads() > 1:
+        flush()
+        if not (child := os.fork()):
+            os._exit(0)
+        os.waitpid(child, 0)
+    return _count_threads() > 1
+
+
+def _count_threads() -> int:
+    count = 0
+    for thread in Path("/proc/self/task").iterdir():
+        with suppress(OSError):  # it has just ended
+            count += (thread / "comm").read_bytes() != _DISPENSABLE_THREAD
+    return count
+
+
 def _drop_pythons_hooks() -> list[tuple[list[object], list[object]]]:
     """Of a fork. They mend threads, of which there are none, seed `random` afresh, and double its cost.
 
@@ -154,6 +177,7 @@ def _descriptors() -> dict[int, os.stat_result]:
     return found
 
 
-def _flush() -> None:
+def flush() -> None:
     sys.stdout.flush()
     sys.stderr.flush()
+    _flush_c_streams(None)

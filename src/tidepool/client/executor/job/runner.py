@@ -22,7 +22,7 @@ from . import generators, lacking, purity
 from .entry import FOR_WORKERS
 from .graph import Graph
 from .importing import Importer
-from .isolation import Isolation
+from .isolation import Isolation, flush
 from .matching import match
 from .parcel import Outcome, Parcel
 from .unpickling import Unpickler, loads, loads_optional, main
@@ -96,7 +96,9 @@ def run(sent: list[tuple[bytes, bytes, int]]) -> list[Outcome]:
     served = {key for key, each in parcels.items() if process.importer.serves(each.imports)}
     calls = list(takewhile(lambda call: call.parcel in served, calls))
     if len(calls) == 1 or not isolation.begin():
-        return [Outcome(*_make(process, 0, calls[0]))]
+        outcome = Outcome(*_make(process, 0, calls[0]))
+        flush()  # as a thread that it leaves makes the job's exit abrupt
+        return [outcome]
     outcomes = []
     for index, call in enumerate(calls):
         began = time.monotonic()
