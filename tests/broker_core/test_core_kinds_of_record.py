@@ -32,6 +32,7 @@ TABLES = {
     "audit": ("notes the restore", "the other's entries are added"),
     "tab usage group caller offer plan drain posting attendance given-up unvouched joins": (KEPT, OURS),
     "notify origins cards provider backup-key": (KEPT, OURS),
+    "key-change": ("every token is revoked, if it names another key than the broker has", OURS),
     "dataset": ("shown as lost if its files are", "comes back if it is new, renamed if its name is taken"),
     "notice": (KEPT, "comes back with a job that only the other ledger has"),
     "submission history volume": (KEPT, WITH_ITS_JOB),

@@ -22,7 +22,7 @@ from tidepool.model import site_messages as site
 from tidepool.model.errors import Code
 from tidepool.model.views import Member, Role
 from tidepool.net.identity import Identity
-from tidepool.node.authority import Authority, new_key, public_key_of
+from tidepool.node.authority import holder_of, new_key, public_key_of
 from tidepool.node.create import certify, fingerprint, found_pool
 from tidepool.node.folder import Layout
 
@@ -89,18 +89,19 @@ def test_nodes_that_a_restore_forgot_can_be_revoked_before_they_return(broker, t
 
 def test_a_renewal_changes_no_key_role_or_lab(broker):
     keys, key = broker.pool_keys(), public_key_of(new_key())
-    authority = Authority(keys.authority, keys.authority_key)
-    holder = authority.holder_of(certify(keys, Identity(Role.HOST, "desk", "north", "annex"), key, None))
+    holder = holder_of(
+        certify(keys, Identity(Role.HOST, "desk", "north", "annex"), key, None), keys.authority
+    )
     for known_key in ("", fingerprint(key)):  # a member that a recovery took back has none
         member = Member("desk", Role.HOST, "north", "annex", known_key)
-        assert authority.holder_of(next_certificate(keys, member, *holder)) == holder
+        assert holder_of(next_certificate(keys, member, *holder), keys.authority) == holder
     for namesake in (
         Member("desk", Role.HOST, "north", "annex", "another key"),
         Member("desk", Role.HOST, "north", "library"),
         Member("desk", Role.SITE, "north"),
     ):
         refused(Code.FORBIDDEN, next_certificate, keys, namesake, *holder)
-    refused(Code.FORBIDDEN, authority.holder_of, keys.authority)
+    refused(Code.FORBIDDEN, holder_of, keys.authority, keys.authority)
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="only root can give a folder away")

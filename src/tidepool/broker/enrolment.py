@@ -25,7 +25,7 @@ from tidepool.net.addresses import checked_address, checked_listen_address
 from tidepool.net.brokers import exchange
 from tidepool.net.http import bearer_token, json_response, require_member
 from tidepool.net.identity import Identity, Role, tls_name
-from tidepool.node.authority import Authority, checked_public_key, proves_key, public_key_of
+from tidepool.node.authority import checked_public_key, holder_of, proves_key, public_key_of
 from tidepool.node.create import certify, fingerprint
 from tidepool.node.enrolment import (
     ENROL_PATH,
@@ -39,6 +39,7 @@ from tidepool.node.enrolment import (
 )
 from tidepool.node.folder import ADMIN_FILE, Folder, PoolKeys
 from tidepool.node.hardware import tag_of
+from tidepool.node.succession import SUCCESSION_PATH, Succession
 
 T = TypeVar("T")
 
@@ -72,13 +73,15 @@ def enrolment_routes(
     leadership: Leadership, folder: Folder, peers: BrokerPeers, session: aiohttp.ClientSession
 ) -> list[web.RouteDef]:
     keys = folder.pool_keys()
-    authority = Authority(keys.authority, keys.authority_key)
+    formers = [each.authority for each in keys.history]
 
     async def enrol(request: web.Request) -> web.Response:
         secret = bearer_token(request)
         asked = _checked(await _read(request, EnrolRequest))
         owns_key = proves_key(asked.proof, asked.public_key, secret)
-        holder, certified = authority.holder_of(asked.certificate) if asked.certificate else (None, None)
+        holder, certified = (
+            holder_of(asked.certificate, keys.authority) if asked.certificate else (None, None)
+        )
 
         def admit(core: BrokerCore) -> tuple[Member, Servers]:
             key = fingerprint(asked.public_key)
@@ -109,12 +112,22 @@ def enrolment_routes(
         return json_response(Enrolled(identity, certificate, known.brokers, shared_keys, known.inside))
 
     async def renew(request: web.Request) -> web.Response:
-        holder, public_key = authority.holder_of((await _read(request, Renewal)).certificate)
-        certified = Member(
-            holder.name, holder.role, holder.campus, holder.lab or None, enrolment=holder.enrolment
-        )
-        member = await leadership.call(lambda core: core.sites.renewer(certified))
+        shown = (await _read(request, Renewal)).certificate
+        try:
+            holder, public_key = holder_of(shown, keys.authority)
+        except TidepoolError:
+            holder, public_key = holder_of(shown, *formers)
+            member = await leadership.call(lambda core: _on_record(core, holder, public_key))
+        else:
+            certified = Member(
+                holder.name, holder.role, holder.campus, holder.lab or None, enrolment=holder.enrolment
+            )
+            member = await leadership.call(lambda core: core.sites.renewer(certified))
         return json_response(Renewal(next_certificate(keys, member, holder, public_key)))
+
+    async def succession(request: web.Request) -> web.Response:
+        signatures = tuple(each.signature for each in keys.history)
+        return json_response(Succession((*formers, keys.authority), signatures))
 
     async def servers(request: web.Request) -> web.Response:
         asker = require_member(request, *Role)
@@ -134,6 +147,7 @@ def enrolment_routes(
     return [
         web.post(ENROL_PATH, enrol),
         web.post(RENEW_PATH, renew),
+        web.get(SUCCESSION_PATH, succession),
         web.get(SERVERS_PATH, servers),
         web.get(_STANDING_PATH + "{name}", standing),
         web.get(NEIGHBOURS_PATH, neighbours),
@@ -150,6 +164,18 @@ async def _ask_the_leader(session: aiohttp.ClientSession, peers: BrokerPeers, as
     raise TidepoolError(Code.UNAVAILABLE, "The brokers are choosing a leader. Try again.")
 
 
+def _on_record(core: BrokerCore, holder: Identity, public_key: bytes) -> Member:
+    """Anybody may have a former authority's key, so its certificate proves nothing that the ledger lacks."""
+    core.require_running()
+    member = core.members.require(holder.name)
+    if member.role is Role.BROKER or member.key != fingerprint(public_key):
+        raise TidepoolError(
+            Code.FORBIDDEN,
+            f"The pool's key has changed, and it has no record of this key for {member.name}. Join again.",
+        )
+    return member
+
+
 def next_certificate(keys: PoolKeys, member: Member, holder: Identity, public_key: bytes) -> str:
     """A member that a recovery took back has no key on record, so its role and place must match too."""
     if holder != _identity_of(member) or member.key not in ("", fingerprint(public_key)):
@@ -164,7 +190,7 @@ async def renew_own(folder: Folder, is_enrolled: Callable[[], bool], present: st
     if not is_enrolled():
         raise TidepoolError(Code.FORBIDDEN, "This broker has been revoked. Stop it.")
     keys = folder.pool_keys()
-    _, public_key = Authority(keys.authority, keys.authority_key).holder_of(present)
+    _, public_key = holder_of(present, keys.authority)
     return certify(keys, folder.identity, public_key, folder.address)
 
 

@@ -79,7 +79,7 @@ class Broker:
     ) -> None:
         self._folder = folder
         self._session = session
-        self._signer = Signer(folder.pool_keys().secret)
+        self._signer = Signer(*folder.pool_keys().secrets)
         pool_keys = folder.pool_keys()
         self._peers = peers.BrokerPeers(folder, session, pool_keys.restored_at, pool_keys.salvaged_to)
         self._vault = vault

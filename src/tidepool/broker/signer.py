@@ -7,7 +7,8 @@ import msgspec
 from blake3 import blake3
 from msgspec.structs import replace
 
-from tidepool.model.ids import JobId
+from tidepool.model.access import admin_token_of
+from tidepool.model.ids import JobId, submission_of
 from tidepool.model.job import (
     Checkpoint,
     CommittedSave,
@@ -26,9 +27,33 @@ from tidepool.model.spec import Bundle
 SECRET_BYTES = 32
 
 
+class LastIssued(msgspec.Struct, frozen=True):
+    submission: int
+    revocation: int
+
+
 class Signer:
-    def __init__(self, pool_secret: bytes) -> None:
+    """A former secret may be a thief's. It vouches only for the jobs and revocations of its own time."""
+
+    def __init__(self, pool_secret: bytes, *former: bytes) -> None:
         self._secret = pool_secret
+        self._former = tuple(map(Signer, former))
+        self.former_until: LastIssued | None = None  # while a ledger has yet to be believed, there is no end
+
+    def copy(self) -> "Signer":
+        return Signer(self._secret, *(each._secret for each in self._former))
+
+    @property
+    def has_former(self) -> bool:
+        return bool(self._former)
+
+    @property
+    def key_id(self) -> str:
+        return self._mac("key")
+
+    @property
+    def admin_token(self) -> str:
+        return admin_token_of(self._secret)
 
     def segment(
         self, job: JobId, stream: Stream, before: Head, after: Head, series: int = 0
@@ -56,7 +81,8 @@ class Signer:
     def made_save(self, job: JobId, save: CommittedSave) -> bool:
         saved = save.saved
         expected = self.save(job, saved.checkpoint, saved.end, save.output, saved.platform)
-        return _same(saved.mac.partition("/")[0], expected.partition("/")[0])
+        is_ours = _same(saved.mac.partition("/")[0], expected.partition("/")[0])
+        return is_ours or any(each.made_save(job, save) for each in self._former_for(job))
 
     def stamp(self, sequence: int, term: str) -> Stamp:
         return Stamp(sequence, term, self._mac("stamp", sequence, term))
@@ -65,8 +91,13 @@ class Signer:
         """A client's, whose MAC covers that count too."""
         return replace(stamp, mac=self._mac("stamp", stamp.sequence, stamp.term, last_revocation))
 
-    def without_count(self, shown: Stamp, last_revocation: int) -> Stamp:
-        """One that is false, or from an earlier release, stays as it is."""
+    def without_count(self, shown: Stamp, last_revocation: int) -> Stamp | None:
+        """One that is false, or from an earlier release, stays as it is.
+
+        One of a former secret goes, since a client needs no token to be heard.
+        """
+        if any(each.made_stamp(shown) for each in self._former):
+            return None
         is_ours = _same(shown.mac, self.counted(shown, last_revocation).mac)
         return self.stamp(shown.sequence, shown.term) if is_ours else shown
 
@@ -92,20 +123,29 @@ class Signer:
         return mark.isascii() and _same(mark, self.forwarding_mark(mark.partition("/")[0]))
 
     def made_revocation(self, shown: Revocation) -> bool:
+        is_early = not self.former_until or shown.number <= self.former_until.revocation
         return _same(
             shown.mac, self._revocation_mac(shown.number, shown.kind, shown.name, shown.named_before)
-        )
+        ) or (is_early and any(each.made_revocation(shown) for each in self._former))
 
     def made_segment(self, job: JobId, receipt: SegmentReceipt, series: int = 0) -> bool:
         return _same(
             receipt.mac, self.segment(job, receipt.stream, receipt.before, receipt.after, series).mac
-        )
+        ) or any(each.made_segment(job, receipt, series) for each in self._former_for(job))
 
     def made_results(self, job: JobId, receipt: ResultsReceipt, series: int = 0) -> bool:
-        return _same(receipt.mac, self.results(job, receipt.bundle, series).mac)
+        return _same(receipt.mac, self.results(job, receipt.bundle, series).mac) or any(
+            each.made_results(job, receipt, series) for each in self._former_for(job)
+        )
 
     def made_stamp(self, stamp: Stamp) -> bool:
-        return _same(stamp.mac, self.stamp(stamp.sequence, stamp.term).mac)
+        return _same(stamp.mac, self.stamp(stamp.sequence, stamp.term).mac) or (
+            not self.former_until and any(each.made_stamp(stamp) for each in self._former)
+        )
+
+    def _former_for(self, job: JobId) -> tuple["Signer", ...]:
+        until = self.former_until
+        return self._former if not until or int(submission_of(job)) <= until.submission else ()
 
     def _revocation_mac(self, number: int, kind: Revoked, name: str, after: str) -> str:
         facts = ("withdrawal", number, kind, name)

@@ -18,8 +18,9 @@ from tidepool.cli.nodes import (
 )
 from tidepool.config.node_file import BrokerSettings
 from tidepool.model.errors import Code, TidepoolError
+from tidepool.model.sign_in import pool_code
 from tidepool.model.views import Role
-from tidepool.node.folder import Folder
+from tidepool.node.folder import ADMIN_FILE, Folder, Layout, writing_in
 
 _listen = click.option("--listen", required=True, metavar="IP:PORT", help="Where to listen.")
 _advertise = click.option("--advertise", metavar="HOST:PORT", help="Where others dial it, if not there.")
@@ -39,7 +40,7 @@ def init(
 
     A broker uses PORT and the two ports after it.
     """
-    from tidepool.client.deployment import ADMIN_FILE, init_pool
+    from tidepool.client.deployment import init_pool
 
     settings = node_settings(listen, advertise=advertise, broker=BrokerSettings())
     with making(Role.BROKER, directory, service):
@@ -92,6 +93,37 @@ def broker_recover(directory: Path, without: tuple[str, ...]) -> None:
 
     folder = Folder.load(directory, Role.BROKER)
     click.echo(recovery.start_without(folder, without) if without else recovery.recover(folder))
+
+
+@broker.command("rekey")
+@directory_argument
+@click.option(
+    "--from",
+    "source",
+    metavar="FILE",
+    type=click.Path(dir_okay=False, path_type=Path),
+    help="A copy of credentials/pool.json, from the broker that made the new key.",
+)
+def broker_rekey(directory: Path, source: Path | None) -> None:
+    """Change the pool's key, as after the theft of a backup.
+
+    Stop every broker first, and run this on each. Every client file and join token then stops working.
+    """
+    from tidepool.broker import rekey
+    from tidepool.broker.peers import read_roster
+    from tidepool.node.running import locked
+
+    folder = Folder.load(directory, Role.BROKER)
+    with locked(folder.path, "The broker"), writing_in(folder.path):
+        keys = rekey.keys_from(source, folder) if source else rekey.new_keys(folder)
+        rekey.install(folder, keys)
+    click.echo(f"{folder.name} has the new key, whose code is {pool_code(keys.authority)}.")
+    if not source and (others := sorted(read_roster(folder).brokers.keys() - {folder.name})):
+        click.echo(
+            f"Copy {Layout(folder.path).pool_keys} to {' and '.join(others)}, run `tidepool broker rekey DIR "
+            "--from COPY` there, and erase the copy."
+        )
+    click.echo(f"Once every broker has it, start them, and use the new {folder.path / ADMIN_FILE}.")
 
 
 @click.group()

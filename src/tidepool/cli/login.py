@@ -68,7 +68,13 @@ def _authority(broker: str, code: str, earlier: ClientConfig | None) -> str:
 
 def _require_replaceable(file: Path, earlier: ClientConfig, ca: str) -> None:
     """No sign-in could bring such a token back."""
-    if pool_code(earlier.ca) != pool_code(ca) or _is_precious(earlier):
+    if pool_code(earlier.ca) != pool_code(ca):
+        from tidepool.node.authority import title_of  # its library is slow to load
+
+        may_go = title_of(earlier.ca) == title_of(ca)  # the pool's key has changed, which ended every token
+    else:
+        may_go = not _is_precious(earlier)
+    if not may_go:
         raise TidepoolError(
             Code.CONFLICT,
             f"{file} is another pool's or an administrator's, or has a token that never expires. Move it "

@@ -15,7 +15,7 @@ from tidepool.model.errors import Code, Subcode, TidepoolError
 from tidepool.model.hardware import Hardware
 from tidepool.net.addresses import inside_address
 from tidepool.net.identity import Role
-from tidepool.node.authority import prove_key, public_key_of
+from tidepool.node.authority import prove_key, public_key_of, title_of
 from tidepool.node.create import complete, found_pool, node_key, server_address
 from tidepool.node.enrolment import ENROL_PATH, Enrolled, EnrolRequest
 from tidepool.node.folder import ADMIN_FILE as ADMIN_FILE
@@ -108,7 +108,7 @@ def _enrol(token: JoinToken, request: EnrolRequest, key: str) -> Enrolled:
 
 
 def _require_same_node(folder: Folder, token: JoinToken, name: str) -> None:
-    same_pool = folder.credentials.authority.read_text() == token.authority_pem
+    same_pool = title_of(folder.credentials.authority.read_text()) == title_of(token.authority_pem)
     if not same_pool or (folder.identity.role, folder.name) != (token.role, name):
         raise TidepoolError(
             Code.CONFLICT,

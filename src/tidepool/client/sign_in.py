@@ -1,7 +1,6 @@
 """Meets a pool of which only an address and a code are known, and trades an ID token for a client file."""
 
 import http.client
-import ssl
 from contextlib import closing
 
 import msgspec
@@ -15,6 +14,7 @@ from tidepool.model.ids import Address
 from tidepool.model.problem import error_in
 from tidepool.model.sign_in import SIGN_IN_PATH, SignedIn, SignIn, SignInPage
 from tidepool.net.addresses import split_address
+from tidepool.net.tls import unverified_context
 
 ANSWER_SECONDS = 15.0
 MAX_ANSWER_BYTES = 1 << 20
@@ -23,11 +23,9 @@ _NO_TOKEN = "none"
 
 def claimed_authority(broker: Address) -> str:
     """Unverified, so believe it only if its `pool_code` is one that came by another way."""
-    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
-    context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
     try:
         with closing(http.client.HTTPConnection(*split_address(broker))) as line:
-            line.sock = context.wrap_socket(proxy.connect(broker, ANSWER_SECONDS))
+            line.sock = unverified_context().wrap_socket(proxy.connect(broker, ANSWER_SECONDS))
             line.sock.settimeout(ANSWER_SECONDS)
             line.request("GET", SIGN_IN_PATH)
             answer = line.getresponse()

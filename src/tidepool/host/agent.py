@@ -104,7 +104,7 @@ class Agent:
         self._group = group
         self._throttle = throttle = Throttle(core.offer.network_rate)
         vault = VaultClient(to_vault, self.link.brokers, throttle=throttle, near=self.link.near_brokers)
-        self._vault, self._vault_line = vault, vault.line
+        self._vault, self.vault_line = vault, vault.line
         self._shared = SharedInputs(meetings, self.spawn, throttle, self.link.send, mishaps)
         self._inputs = Inputs(
             work / "inputs", vault, self.spawn, on_damage, core.offer.total.disk, self._shared
@@ -167,7 +167,7 @@ class Agent:
         return task
 
     def hello(self) -> Hello:
-        self._vault_line.doubt()
+        self.vault_line.doubt()
         known = self._memory.known
         hello = self._core.hello(self.port, known.generation, known.stamp, self._now())
         return replace(

@@ -18,6 +18,12 @@ Secret: TypeAlias = Annotated[str, Meta(min_length=22, max_length=200)]
 Lifetime: TypeAlias = Annotated[float, Meta(gt=0, le=MAX_SECONDS)]
 
 
+def admin_token_of(pool_secret: bytes) -> str:
+    import hmac  # here, so that a client starts without it
+
+    return hmac.digest(pool_secret, b"admin token", "sha256").hex()
+
+
 def hash_token(token: str) -> str:
     return blake3(token.encode(errors="backslashreplace")).hexdigest()
 
@@ -104,6 +110,7 @@ class Act(StrEnum):
     POOL_CONTAINER = "pool.container"
     POOL_NOTIFY = "pool.notify"
     POOL_BACKUP_KEY = "pool.backup-key"
+    POOL_REKEY = "pool.rekey"
     POOL_RECOVER = "pool.recover"
     ORIGIN_ALLOW = "origin.allow"
     ORIGIN_REMOVE = "origin.remove"

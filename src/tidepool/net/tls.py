@@ -1,8 +1,11 @@
 """TLS 1.3 contexts that trust the pool's authority and nothing else."""
 
 import ssl
+from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
+from typing import Any, TypeVar, cast
+from weakref import WeakSet
 
 from msgspec import Struct
 
@@ -10,6 +13,8 @@ VAULT_MARK = ("tidepool-vault", "http/1.1")
 SERVER_MARK = ("tidepool-server", "http/1.1")
 PEER_MARK = ("tidepool-peer",)
 _NO_CHECK_TIME = 0x200000  # OpenSSL's flag, which Python does not name
+
+C = TypeVar("C", bound=ssl.SSLContext)
 
 
 class Credentials(Struct, frozen=True):
@@ -19,8 +24,47 @@ class Credentials(Struct, frozen=True):
     certificate: Path
     key: Path
 
+    @property
+    def files(self) -> tuple[Path, ...]:
+        return self.authority, self.certificate, self.key
 
-def server_context(credentials: Credentials, *, members_only: bool = True) -> ssl.SSLContext:
+
+class _Connection(ssl.SSLObject):
+    incoming: ssl.MemoryBIO
+    on_stranger: Callable[[], None]
+
+    def do_handshake(self) -> None:
+        try:
+            super().do_handshake()
+        except ssl.SSLCertVerificationError:
+            self.on_stranger()
+            raise
+
+
+class MemberContext(ssl.SSLContext):
+    """OpenSSL cannot forget an authority, so this can hand its work to another context."""
+
+    sslobject_class = _Connection
+
+    def __init__(self, protocol: int) -> None:
+        self.present = self
+        self.on_stranger: Callable[[], None] = lambda: None  # the other end's certificate was refused
+        self._open = WeakSet[_Connection]()
+
+    def wrap_bio(self, incoming: ssl.MemoryBIO, *others: Any, **options: Any) -> ssl.SSLObject:
+        line = cast(_Connection, ssl.SSLContext.wrap_bio(self.present, incoming, *others, **options))
+        line.incoming, line.on_stranger = incoming, self.on_stranger
+        self._open.add(line)
+        return line
+
+    def give_way_to(self, heir: "MemberContext") -> None:
+        """No connection that is open takes another byte, since a thief may be at its other end."""
+        self.present = heir
+        for line in self._open:
+            line.incoming.write_eof()
+
+
+def server_context(credentials: Credentials, *, members_only: bool = True) -> MemberContext:
     """A broker passes `members_only=False`, because users and joining nodes have no certificate."""
     context = _member_context(ssl.PROTOCOL_TLS_SERVER, credentials)
     context.verify_mode = ssl.CERT_REQUIRED if members_only else ssl.CERT_OPTIONAL
@@ -28,18 +72,18 @@ def server_context(credentials: Credentials, *, members_only: bool = True) -> ss
     return context
 
 
-def client_context(credentials: Credentials) -> ssl.SSLContext:
+def client_context(credentials: Credentials) -> MemberContext:
     return _member_context(ssl.PROTOCOL_TLS_CLIENT, credentials)
 
 
-def vault_context(credentials: Credentials) -> ssl.SSLContext:
+def vault_context(credentials: Credentials) -> MemberContext:
     """For a member that will ask only for `/vault` routes. A broker hands it to its vault's process."""
     context = client_context(credentials)
     context.set_alpn_protocols(VAULT_MARK)
     return context
 
 
-def peer_context(credentials: Credentials) -> ssl.SSLContext:
+def peer_context(credentials: Credentials) -> MemberContext:
     """For a host's connection to another, which carries no HTTP."""
     context = client_context(credentials)
     context.set_alpn_protocols(PEER_MARK)
@@ -48,8 +92,15 @@ def peer_context(credentials: Credentials) -> ssl.SSLContext:
 
 def visitor_context(authority_pem: str) -> ssl.SSLContext:
     """For a dialler without a certificate: a user, or a node that is joining."""
-    context = _context(ssl.PROTOCOL_TLS_CLIENT)
+    context = _context(ssl.SSLContext, ssl.PROTOCOL_TLS_CLIENT)
     context.load_verify_locations(cadata=authority_pem)
+    return context
+
+
+def unverified_context() -> ssl.SSLContext:
+    """Only to fetch what proves itself in another way."""
+    context = _context(ssl.SSLContext, ssl.PROTOCOL_TLS_CLIENT)
+    context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
     return context
 
 
@@ -67,15 +118,15 @@ def verify_own(credentials: Credentials) -> None:
     client.do_handshake()
 
 
-def _member_context(protocol: int, credentials: Credentials) -> ssl.SSLContext:
-    context = _context(protocol)
+def _member_context(protocol: int, credentials: Credentials) -> MemberContext:
+    context = _context(MemberContext, protocol)
     context.load_verify_locations(credentials.authority)
     context.load_cert_chain(credentials.certificate, credentials.key)
     return context
 
 
-def _context(protocol: int) -> ssl.SSLContext:
-    context = ssl.SSLContext(protocol)
+def _context(kind: type[C], protocol: int) -> C:
+    context = kind(protocol)
     context.minimum_version = ssl.TLSVersion.TLSv1_3
     context.hostname_checks_common_name = False
     if protocol == ssl.PROTOCOL_TLS_CLIENT and ssl.OPENSSL_VERSION_INFO < (3, 5):

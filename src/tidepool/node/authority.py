@@ -1,8 +1,9 @@
-"""Keys and certificates, all P-256. Only `init`, `join`, `web --ca` and brokers import this."""
+"""Keys and certificates, all P-256. An agent imports this only when the pool's key has changed."""
 
 import datetime
 import ipaddress
 from collections.abc import Sequence
+from contextlib import suppress
 
 from cryptography import x509
 from cryptography.exceptions import InvalidSignature, UnsupportedAlgorithm
@@ -19,6 +20,7 @@ _VALID_FROM = datetime.datetime(1970, 1, 1, tzinfo=datetime.UTC)
 _NEVER = datetime.datetime(9999, 12, 31, 23, 59, 59, tzinfo=datetime.UTC)
 _PUBLIC_KEY_FORM = (serialization.Encoding.DER, serialization.PublicFormat.SubjectPublicKeyInfo)
 _PROOF_LABEL = b"tidepool join "
+_SUCCESSOR_LABEL = b"tidepool successor "
 _SUBJECT_PARTS = (
     NameOID.ORGANIZATION_NAME,
     NameOID.LOCALITY_NAME,
@@ -46,12 +48,33 @@ def prove_key(key_pem: str, secret: str) -> bytes:
 
 def proves_key(proof: bytes, public_key: bytes, secret: str) -> bool:
     """A member's public key is in its certificate, so to know it shows nothing."""
-    signed = _PROOF_LABEL + secret.encode(errors="replace")
+    return _has_signed(public_key, _PROOF_LABEL + secret.encode(errors="replace"), proof)
+
+
+def sign_successor(key_pem: str, heir_pem: str) -> bytes:
+    return _private_key(key_pem).sign(_SUCCESSOR_LABEL + heir_pem.encode(), ec.ECDSA(hashes.SHA256()))
+
+
+def has_signed_successor(authority_pem: str, heir_pem: str, signature: bytes) -> bool:
+    key = x509.load_pem_x509_certificate(authority_pem.encode()).public_key()
+    return _has_signed(key.public_bytes(*_PUBLIC_KEY_FORM), _SUCCESSOR_LABEL + heir_pem.encode(), signature)
+
+
+def _has_signed(public_key: bytes, signed: bytes, signature: bytes) -> bool:
     try:
-        checked_public_key(public_key).verify(proof, signed, ec.ECDSA(hashes.SHA256()))
+        checked_public_key(public_key).verify(signature, signed, ec.ECDSA(hashes.SHA256()))
     except InvalidSignature:
         return False
     return True
+
+
+def title_of(authority_pem: str) -> str:
+    """It is the pool's own, and outlasts a change of its key. It proves nothing. Empty if it is damaged."""
+    try:
+        subject = x509.load_pem_x509_certificate(authority_pem.encode()).subject
+    except (ValueError, x509.InvalidVersion):
+        return ""
+    return "".join(str(part.value) for part in subject)
 
 
 def new_authority(title: str, key_pem: str | None = None) -> tuple[str, str]:
@@ -89,8 +112,7 @@ def constrained_authority(certificate_pem: str, hosts: Sequence[str]) -> str:
 
 class Authority:
     def __init__(self, certificate_pem: str, key_pem: str) -> None:
-        self._certificate = x509.load_pem_x509_certificate(certificate_pem.encode())
-        self._name = self._certificate.subject
+        self._name = x509.load_pem_x509_certificate(certificate_pem.encode()).subject
         self._key = _private_key(key_pem)
 
     def issue(
@@ -117,15 +139,15 @@ class Authority:
         )
         return certificate.public_bytes(serialization.Encoding.PEM).decode()
 
-    def holder_of(self, certificate_pem: str) -> tuple[Identity, bytes]:
-        """The member and the public key in a certificate that this authority issued, however long ago."""
-        try:
+
+def holder_of(certificate_pem: str, *authorities: str) -> tuple[Identity, bytes]:
+    """The member and the public key in a certificate that one of them issued, however long ago."""
+    for each in authorities:
+        with suppress(ValueError, TypeError, InvalidSignature, UnsupportedAlgorithm, x509.InvalidVersion):
             certificate = x509.load_pem_x509_certificate(certificate_pem.encode())
-            certificate.verify_directly_issued_by(self._certificate)
-            holder = _identity_in(certificate.subject)
-        except (ValueError, TypeError, InvalidSignature, UnsupportedAlgorithm, x509.InvalidVersion):
-            raise TidepoolError(Code.FORBIDDEN, "That is not a certificate of this pool.") from None
-        return holder, certificate.public_key().public_bytes(*_PUBLIC_KEY_FORM)
+            certificate.verify_directly_issued_by(x509.load_pem_x509_certificate(each.encode()))
+            return _identity_in(certificate.subject), certificate.public_key().public_bytes(*_PUBLIC_KEY_FORM)
+    raise TidepoolError(Code.FORBIDDEN, "That is not a certificate of this pool.")
 
 
 def _subject(identity: Identity) -> x509.Name:

@@ -5,8 +5,8 @@ credentials/   who it is, and where the brokers are. identity.json is written la
 data/          everything else, which may be wiped
 """
 
-import hmac
-from collections.abc import Iterator
+import os
+from collections.abc import Iterator, Mapping
 from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
@@ -16,12 +16,14 @@ import msgspec
 
 from tidepool.config.node_file import BrokerSettings, HostSettings, NodeFile
 from tidepool.config.reader import read_toml
+from tidepool.durable import sync_directory, write_file
+from tidepool.model.access import admin_token_of
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import Address
 from tidepool.net.addresses import inside_address, is_wildcard, join_address, source_ip, split_address
 from tidepool.net.identity import Identity, Role
 from tidepool.net.tls import Credentials
-from tidepool.node.checked_file import read_checked
+from tidepool.node.checked_file import encode_checked, read_checked
 from tidepool.node.spares import Spares
 
 ADMIN_FILE = "admin.toml"  # the administrator's client file, in a broker's folder
@@ -32,6 +34,8 @@ class Layout:
 
     def __init__(self, path: Path) -> None:
         keys = path / "credentials"
+        self._path = path
+        self._change = keys / "change.json"  # only while keys are being changed
         self.settings = path / "node.toml"
         self.lock = path / "node.lock"
         self.rebooting = path / "rebooting"  # tells the host of a local pool why it is being stopped
@@ -44,8 +48,40 @@ class Layout:
         self.hardware = keys / "hardware.json"  # of the machine on which a host joined
         self.joining = keys / "joining"  # until an unattended join has set up the service too
         self.pool_keys = keys / "pool.json"  # brokers only
-        tls = (self.credentials.authority, self.credentials.certificate, self.credentials.key)
+        tls = self.credentials.files
         self.spares = Spares(keys / "spares.jsonl", self.settings, (self.identity, self.pool_keys, *tls))
+
+    def change_together(self, files: Mapping[Path, bytes]) -> None:
+        """A key and its certificates are of no use apart. After a crash, the next `Folder.load` finishes."""
+        named = {str(path.relative_to(self._path)): content for path, content in files.items()}
+        write_file(self._change, encode_checked(_Change(named)), owner=self._owner())
+        self.finish_change()
+
+    def finish_change(self) -> None:
+        try:
+            files = read_checked(self._change, _Change).files
+        except (FileNotFoundError, NotADirectoryError, PermissionError, ValueError):
+            return  # a damaged one leaves the files to their own checks
+        with writing_in(self._path):
+            for path in (*self.credentials.files, self.pool_keys, self._path / ADMIN_FILE):
+                if content := files.get(str(path.relative_to(self._path))):
+                    write_file(path, content, 0o644 if path.suffix == ".pem" else 0o600, self._owner())
+            self._change.unlink(missing_ok=True)
+            sync_directory(self.keys)
+
+    def _owner(self) -> tuple[int, int] | None:
+        """Root may act for a node that runs as another user."""
+        return ((found := self.keys.stat()).st_uid, found.st_gid) if os.geteuid() == 0 else None
+
+
+class _Change(msgspec.Struct, frozen=True):
+    files: dict[str, bytes]
+
+
+class FormerKeys(msgspec.Struct, frozen=True):
+    secret: bytes
+    authority: str
+    signature: bytes  # its own, of the next authority
 
 
 class PoolKeys(msgspec.Struct, frozen=True):
@@ -58,11 +94,28 @@ class PoolKeys(msgspec.Struct, frozen=True):
     restored_at: float = 0.0  # tells those that joined after the backup from those that joined since
     restored_token: str = ""  # that the last restore gave the user admin
     salvaged_to: str = ""  # the broker that a restore gave later output, which others may still lack
+    former: tuple[FormerKeys, ...] | msgspec.UnsetType = msgspec.UNSET  # the first first. Read `history`.
+
+    @property
+    def history(self) -> tuple[FormerKeys, ...]:
+        return self.former or ()
+
+    @property
+    def secrets(self) -> tuple[bytes, ...]:
+        """The present one first."""
+        return self.secret, *(each.secret for each in reversed(self.history))
+
+    def is_of_same_pool(self, other: "PoolKeys") -> bool:
+        return self.secrets[-1] == other.secrets[-1]
+
+    def includes(self, other: "PoolKeys") -> bool:
+        """Whether these are those keys, or have followed them."""
+        return other.secret in self.secrets
 
     @property
     def admin_token(self) -> str:
         """Derived, so that every broker knows it even when the ledger is empty or lost."""
-        return self.restored_token or hmac.digest(self.secret, b"admin token", "sha256").hex()
+        return self.restored_token or admin_token_of(self.secret)
 
 
 @dataclass(frozen=True)
@@ -76,6 +129,7 @@ class Folder:
         """Refuses a folder that is incomplete, or that belongs to a node of another role."""
         path = path.absolute()
         layout = Layout(path)
+        layout.finish_change()
         layout.spares.mend()
         try:
             identity = read_checked(layout.identity, Identity)

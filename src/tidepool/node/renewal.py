@@ -1,4 +1,5 @@
 """Keeps a running node's certificate fresh. Open connections go on, and new ones use the new certificate.
+When the pool's key has changed, it takes the new authority too, and ends the open connections.
 
 It reads the expiry off the line above the certificate, so a host's agent need not load `cryptography`.
 """
@@ -7,12 +8,13 @@ import asyncio
 import logging
 import random
 import re
+import ssl
 import time
 from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
 from datetime import datetime
 from functools import partial
-from typing import NoReturn
+from typing import NoReturn, TypeVar
 
 import msgspec
 
@@ -24,23 +26,29 @@ from tidepool.net.http import client_session
 from tidepool.net.identity import Role, tls_name
 from tidepool.net.tls import (
     SERVER_MARK,
+    MemberContext,
     client_context,
     peer_context,
     server_context,
+    unverified_context,
     vault_context,
     verify_own,
     visitor_context,
 )
 from tidepool.node.enrolment import EXPIRY_LABEL, LIFETIME, RENEW_PATH, Renewal
 from tidepool.node.folder import Folder, Layout
+from tidepool.node.succession import SUCCESSION_PATH, Succession
+
+T = TypeVar("T")
 
 RENEW_WITHIN = LIFETIME * 3 / 4  # so a node may be off, or its clock wrong, for nine months
 LOOK_SECONDS = 3600.0
 FOLLOW_SECONDS = 1.0
 FIRST_RETRY_SECONDS = 1.0
 LAST_RETRY_SECONDS = 300.0
+FIRST_PAUSE_SECONDS, PAUSE_GROWTH, LAST_PAUSE_SECONDS = 0.3, 1.2, 10.0  # between looks for a new authority
 _ANSWER_SECONDS = 10.0
-_MAX_ANSWER_BYTES = 16 << 10
+_MAX_ANSWER_BYTES = 1 << 20
 
 log = logging.getLogger(__name__)
 
@@ -61,6 +69,7 @@ class NodeTls:
         try:
             verify_own(self._files)
             self._loaded = self._files.certificate.read_text()
+            self._authority = self._files.authority.read_text()
             expiry_of(self._loaded)
         except (OSError, ValueError) as error:
             raise TidepoolError(
@@ -68,23 +77,25 @@ class NodeTls:
                 f"A certificate or the key in {self._files.key.parent} is damaged or unreadable ({error}). "
                 "Restore credentials/ from a backup, or revoke the node and join under a new name.",
             ) from None
-        self.client = client_context(self._files)
-        if folder.identity.role is not Role.HOST:  # so that it need not queue at a broker
-            self.client.set_alpn_protocols(SERVER_MARK)
-        self.client_of_vault = vault_context(self._files)
-        self.client_of_peer = peer_context(self._files)
-        self.server = server_context(self._files, members_only=folder.identity.role is not Role.BROKER)
+        self._contexts = self._new_contexts()
+        self.client, self.client_of_vault, self.client_of_peer, self.server = self._contexts
+        self.on_new_authority: Callable[[], None] = lambda: None
+        self._met_stranger, self._changing = asyncio.Event(), asyncio.Lock()
+        self.client.on_stranger = self.client_of_vault.on_stranger = self._met_stranger.set
 
     async def keep_renewed(self, brokers: Callable[[], Sequence[Address]]) -> NoReturn:
         """`brokers` are those that the node has learnt of since it joined."""
-        await self.keep_renewed_by(partial(self._ask, brokers))
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._follow_authorities(brokers))
+            await self.keep_renewed_by(lambda present: self._ask(brokers, self._authority, present))
 
     async def keep_renewed_by(self, renew: Callable[[str], Awaitable[str]]) -> NoReturn:
         """`renew` is given the present certificate, and returns the next."""
         retry = FIRST_RETRY_SECONDS
         while True:
             try:
-                await self._renew_if_due(renew)
+                async with self._changing:
+                    await self._renew_if_due(renew)
             except (TidepoolError, OSError, ValueError) as error:
                 log.warning("Cannot renew this node's certificate yet: %s", error)
                 await asyncio.sleep(random.uniform(retry / 2, retry))
@@ -100,12 +111,53 @@ class NodeTls:
             with suppress(OSError, ValueError):  # out of descriptors for a while, or the file is damaged
                 await self._load()
 
+    def _new_contexts(self) -> tuple[MemberContext, MemberContext, MemberContext, MemberContext]:
+        files, role = self._files, self._folder.identity.role
+        client, server = client_context(files), server_context(files, members_only=role is not Role.BROKER)
+        if role is not Role.HOST:  # so that it need not queue at a broker
+            client.set_alpn_protocols(SERVER_MARK)
+        return client, vault_context(files), peer_context(files), server
+
+    async def _follow_authorities(self, brokers: Callable[[], Sequence[Address]]) -> NoReturn:
+        pause, complaint = FIRST_PAUSE_SECONDS, ""
+        while True:
+            await self._met_stranger.wait()
+            try:
+                async with self._changing:
+                    await self._take_next_authority(brokers)
+            except (TidepoolError, OSError, ValueError) as error:
+                if complaint != (complaint := str(error)):
+                    log.warning("A server was not verified. If the pool's key has changed: %s", error)
+                pause = min(pause * PAUSE_GROWTH, LAST_PAUSE_SECONDS)
+            else:
+                pause = FIRST_PAUSE_SECONDS
+            self._met_stranger.clear()
+            await asyncio.sleep(random.uniform(pause / 2, pause))
+
+    async def _take_next_authority(self, brokers: Callable[[], Sequence[Address]]) -> None:
+        """Only with a certificate from it, which takes a leader. So half a change strands no node."""
+
+        def follow(answer: bytes) -> str:
+            return msgspec.json.decode(answer, type=Succession).after(self._authority)
+
+        heir = await self._ask_any(brokers, unverified_context(), "GET", SUCCESSION_PATH, None, follow)
+        renewed = await self._ask(brokers, heir, self._loaded)
+        files = {self._files.authority: heir.encode(), self._files.certificate: renewed.encode()}
+        await asyncio.to_thread(Layout(self._folder.path).change_together, files)
+        await self._load()
+
     async def _load(self) -> str:
         """Returns the certificate. A damaged one raises, and the one in use stays."""
         if (present := await asyncio.to_thread(self._files.certificate.read_text)) != self._loaded:
             verify_own(self._files)
-            for context in (self.client, self.client_of_vault, self.client_of_peer, self.server):
-                context.load_cert_chain(self._files.certificate, self._files.key)
+            if (authority := self._files.authority.read_text()) != self._authority:
+                for context, heir in zip(self._contexts, self._new_contexts(), strict=True):
+                    context.give_way_to(heir)
+                self._authority = authority
+                self.on_new_authority()
+                log.info("The pool's key has changed. This node now trusts only the new one.")
+            for context in self._contexts:
+                context.present.load_cert_chain(self._files.certificate, self._files.key)
             self._loaded = present
         return present
 
@@ -121,19 +173,30 @@ class NodeTls:
         await self._load()
         log.info("Renewed this node's certificate. %s", renewed.partition("\n")[0])
 
-    async def _ask(self, learnt: Callable[[], Sequence[Address]], present: str) -> str:
+    async def _ask(self, brokers: Callable[[], Sequence[Address]], authority: str, present: str) -> str:
         """It dials as a visitor, because an expired certificate would end the handshake."""
+        tls, body = visitor_context(authority), msgspec.json.encode(Renewal(present))
+        read = msgspec.json.Decoder(Renewal).decode
+        return (await self._ask_any(brokers, tls, "POST", RENEW_PATH, body, read)).certificate
+
+    async def _ask_any(
+        self,
+        learnt: Callable[[], Sequence[Address]],
+        tls: ssl.SSLContext,
+        method: str,
+        path: str,
+        body: bytes | None,
+        read: Callable[[bytes], T],
+    ) -> T:
         brokers = list({*learnt(), *self._folder.brokers})
-        body = msgspec.json.encode(Renewal(present))
         failure = TidepoolError(Code.UNAVAILABLE, "It knows of no broker.")
-        tls = visitor_context(await asyncio.to_thread(self._files.authority.read_text))
         async with client_session(tls, self._folder.source_ip) as session:
             for broker in random.sample(brokers, len(brokers)):
-                ask = partial(exchange, session, broker, tls_name(Role.BROKER), "POST", RENEW_PATH)
+                ask = partial(exchange, session, broker, tls_name(Role.BROKER), method, path)
                 try:
-                    answer = await ask(body, _ANSWER_SECONDS, _MAX_ANSWER_BYTES)
+                    return read(await ask(body, _ANSWER_SECONDS, _MAX_ANSWER_BYTES))
                 except TidepoolError as error:
                     failure = error
-                else:
-                    return msgspec.json.decode(answer, type=Renewal).certificate
+                except msgspec.DecodeError:
+                    failure = TidepoolError(Code.UNAVAILABLE, f"The server at {broker} is not a broker.")
         raise failure

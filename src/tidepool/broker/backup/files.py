@@ -46,7 +46,7 @@ class Inventory:
     """What a ledger holds, as a leader would show it."""
 
     def __init__(self, records: list[Record], keys: PoolKeys) -> None:
-        self.core = BrokerCore(records, "backup", Signer(keys.secret), now=0.0, wall=0.0)
+        self.core = BrokerCore(records, "backup", Signer(*keys.secrets), now=0.0, wall=0.0)
         self.needs: list[Need] = []
         self.only_partial: set[Need] = set()  # of jobs that were cut short, and had printed nothing
         self.of_jobs: dict[JobId, Need] = {}

@@ -61,7 +61,7 @@ async def _admit(
     for name in (f"{user}/{digest}" for user, digest in uploads):  # so that it can be uploaded again
         if inputs := rows.row(Table.INPUTS, name, Inputs):
             ledger[Table.INPUTS.key(name)] = msgspec.msgpack.encode(replace(inputs, whole=False))
-    editor = LedgerEditor(list(ledger.items()), Signer(backup.pool_keys.secret))
+    editor = LedgerEditor(list(ledger.items()), Signer(*backup.pool_keys.secrets))
     files = editor.core.lost_files
     kept = {job: need.output for job, need in backed_up.of_jobs.items()}
     without_output, without_results, lost_needs = [], [], set(lost)

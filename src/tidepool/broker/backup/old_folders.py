@@ -33,9 +33,17 @@ def folders_near(path: Path, backup: Backup) -> list[Path]:
     parents, found = {path.parent, path.resolve().parent}, []
     for folder in sorted({*(each for parent in parents for each in parent.glob("*")), *_moved_inside(path)}):
         with suppress(OSError):
-            if is_a_brokers(folder) and _secret_in(folder) in (None, backup.pool_keys.secret):
+            if is_a_brokers(folder) and (_keys_in(folder) or backup.pool_keys).is_of_same_pool(
+                backup.pool_keys
+            ):
                 found.append(folder)
     return found
+
+
+def latest_keys(folders: Sequence[Path], backup: Backup) -> PoolKeys:
+    """The other nodes trust only the pool's last key, and the backup's may be a thief's."""
+    later = (keys for keys in map(_keys_in, folders) if keys and keys.includes(backup.pool_keys))
+    return max((backup.pool_keys, *later), key=lambda keys: len(keys.history))
 
 
 def in_the_way(path: Path) -> list[Path]:
@@ -50,8 +58,8 @@ def in_the_way(path: Path) -> list[Path]:
 
 def may_be_moved(path: Path, backup: Backup) -> bool:
     """Whether it is what remains of one of the pool's brokers, or of a restore that was cut short."""
-    if (secret := _secret_in(path)) is not None:
-        return secret == backup.pool_keys.secret
+    if keys := _keys_in(path):
+        return keys.is_of_same_pool(backup.pool_keys)
     return is_a_brokers(path) or _is_begun(path, backup)
 
 
@@ -100,9 +108,9 @@ def _moved_inside(path: Path) -> list[Path]:
     return list(path.glob(f"{_INSIDE}[0-9]*")) if path.resolve().is_mount() else []
 
 
-def _secret_in(folder: Path) -> bytes | None:
+def _keys_in(folder: Path) -> PoolKeys | None:
     with suppress(OSError, ValueError):
-        return read_checked(Layout(folder).pool_keys, PoolKeys).secret
+        return read_checked(Layout(folder).pool_keys, PoolKeys)
     return None
 
 

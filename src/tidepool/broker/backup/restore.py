@@ -28,6 +28,7 @@ from tidepool.broker.backup.old_folders import (
     UNREADABLE,
     in_the_way,
     is_a_brokers,
+    latest_keys,
     opened_vault,
     readable_vaults,
 )
@@ -44,6 +45,7 @@ from tidepool.broker.ledger.checksum import last_term_was_checked, position, wit
 from tidepool.broker.ledger.interface import Record
 from tidepool.broker.ledger.sqlite import create
 from tidepool.broker.peers import read_roster
+from tidepool.broker.rekey import carried_over, new_credentials
 from tidepool.broker.replication import cold_start
 from tidepool.broker.replication.storage import Salvage, Storage
 from tidepool.broker.signer import Signer
@@ -103,7 +105,7 @@ async def restore_backup(
 async def merge_backup(source: BackupFolder, broker: Folder) -> Summary:
     """Gives a stopped broker the backup's files, and its ledger as one that was set aside."""
     backup = source.read()
-    if backup.pool_keys.secret != broker.pool_keys().secret:
+    if not backup.pool_keys.is_of_same_pool(broker.pool_keys()):
         raise TidepoolError(Code.CONFLICT, f"{source.path} is a backup of another pool.")
     if not read_roster(broker).replicated:
         raise TidepoolError(
@@ -130,7 +132,8 @@ async def _restore(
     revokes_tokens: bool,
 ) -> Summary:
     await _read_whole(source, backup, inventory)
-    layout, signer = Layout(path), Signer(backup.pool_keys.secret)
+    keys = carried_over(backup.pool_keys, latest_keys(salvage, backup))
+    layout, signer = Layout(path), Signer(*keys.secrets)
     write_key(path, backup.key)
     vault = Disk(layout.data / "vault")
     rolled = await roll_forward(backup.records, salvage, layout.data)
@@ -146,21 +149,26 @@ async def _restore(
 
     summary = await _read_whole(source, backup, inventory, copy_to=vault)
     if salvage:
-        later = Inventory(records, backup.pool_keys)
+        later = Inventory(records, keys)
         wanted = {*summary.lost, *(str(need.namespace) for need in set(later.needs) - set(inventory.needs))}
         wanted.update(map(str, _unfinished_uploads(records)))
         records, missed = await asyncio.to_thread(_salvage_all, records, vaults, vault, later, wanted, signer)
-        records, summary = await account_for_files(records, vault.directory, backup, inventory)
+        records, summary = await account_for_files(
+            records, vault.directory, replace(backup, pool_keys=keys), inventory
+        )
         warnings = [*rolled.warnings, *summary.warnings]
         summary = replace(summary, unsalvaged=missed, rolled_from=rolled.folders, warnings=warnings)
     records, token = _with_new_token(records, signer, revokes_tokens, rolled.owed)
     create(Storage(layout.data).sqlite, with_checksum(records))
     write_file(layout.settings, backup.settings.encode(), 0o644)
     retired = tuple(broker.name for broker in others)
-    keys = replace(backup.pool_keys, retired=retired, restored_at=time.time(), restored_token=token)
+    keys = replace(keys, retired=retired, restored_at=time.time(), restored_token=token)
     keys = replace(keys, salvaged_to=backup.broker.name if salvage or keys.salvaged_to else "")
-    enrolled = Enrolled(backup.broker, backup.certificate, (), keys)
-    complete(path, read_toml(layout.settings, NodeFile), keys.authority, enrolled)
+    settings, certificate = read_toml(layout.settings, NodeFile), backup.certificate
+    if keys.secret != backup.pool_keys.secret:
+        key, certificate = new_credentials(keys, backup.broker, settings.advertise or settings.listen)
+        write_key(path, key)
+    complete(path, settings, keys.authority, Enrolled(backup.broker, certificate, (), keys))
     return summary
 
 

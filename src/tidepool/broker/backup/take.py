@@ -82,7 +82,7 @@ async def _give_room_back(target: BackupFolder) -> None:
 async def _take(broker: Folder, target: BackupFolder) -> Summary:
     keys, files = broker.pool_keys(), broker.credentials
     earlier = target.read() if target.is_complete else None
-    if earlier and earlier.pool_keys.secret != keys.secret:
+    if earlier and not earlier.pool_keys.is_of_same_pool(keys):
         raise HasMore(f"{target.path} is a backup of another pool. Name a new folder.")
     roster = read_roster(broker)
     routes = {name: broker.route_to(address) for name, address in roster.brokers.items()}

@@ -7,6 +7,7 @@ from tidepool.broker.core.accounts.audit import Audit
 from tidepool.broker.core.accounts.backup_key import BackupKey
 from tidepool.broker.core.accounts.datasets import Datasets
 from tidepool.broker.core.accounts.groups import Groups
+from tidepool.broker.core.accounts.key_changes import KeyChanges
 from tidepool.broker.core.accounts.members import Members
 from tidepool.broker.core.accounts.origins import AllowedOrigins
 from tidepool.broker.core.accounts.replacements import Replacements
@@ -73,7 +74,7 @@ class BrokerCore:
         wall: float,
     ) -> None:
         settings = settings or Settings()
-        self.signer = signer
+        signer = self.signer = signer.copy()  # which learns from this ledger when a former key ended
         ledger = LedgerRows(pairs)
         queue: FairQueue[Demand] = FairQueue()
         clock = self._clock = Clock(now, wall)
@@ -95,6 +96,7 @@ class BrokerCore:
         self.backup_key = BackupKey(ledger, outbox, audit)
         self.callers = Callers(ledger, outbox, clock)
         members = self.members = Members(ledger, outbox, audit, tokens)
+        self._key_changes = KeyChanges(ledger, outbox, audit, accounts, members, signer)
         directory = Directory(ledger, outbox, members.of_role(Role.HOST), members.drained)
         histories = Histories(ledger, outbox, directory, clock)
         jobs = self._jobs = Jobs(ledger, outbox, queue, histories, settings.volume_jobs)
@@ -177,6 +179,7 @@ class BrokerCore:
         self.is_resting: Callable[[str], bool] = lambda chore: False  # likewise
         self.chore = _COMMITTING  # to blame for an error of `tick` or `drain`
         if not self.halted:
+            self._key_changes.follow()
             self.control.finish_sweeps()
             self.editor.finish_edits()
             trust.repeat_owed(ledger)
@@ -246,6 +249,7 @@ class BrokerCore:
     def tick(self) -> None:
         if not self.halted:
             self._do("judging the ledger", self.trust.tick)
+            self._do("ending a former key", self._key_changes.tick)
             self._do("assigning campuses", self._assignments.review)
             self._do("reviewing the queue", self._dispatcher.tick)
             self._do("waking hosts", self._waker.tick)

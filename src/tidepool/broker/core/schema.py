@@ -10,6 +10,7 @@ from blake3 import blake3
 from msgspec import Struct, field
 from msgspec.structs import replace
 
+from tidepool.broker.signer import LastIssued
 from tidepool.model.campuses import Campuses
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.formats import Format
@@ -67,6 +68,7 @@ class Table(StrEnum):
     ORIGINS = "origins"  # Origins
     PROVIDER = "provider"  # its mail domain: Provider
     BACKUP_KEY = "backup-key"  # bytes
+    KEY_CHANGE = "key-change"  # KeyChange, the last
     SUBMISSION = "submission"  # id: Submission
     JOB = "job"  # id: JobRecord, or nil for a task that was removed from its array
     NOTIFY = "notify"  # Destinations
@@ -87,6 +89,11 @@ class Floors(Struct, frozen=True):
     epoch: int = 0
     version: int = 0
     skip: int = 0  # a restore's random step in job ids, which tells it from others of the same sequence
+
+
+class KeyChange(Struct, frozen=True):
+    key: str  # `Signer.key_id`
+    former_until: LastIssued | None = None
 
 
 class Halt(Struct, frozen=True):

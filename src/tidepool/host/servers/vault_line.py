@@ -67,6 +67,9 @@ class VaultLine:
         """The broker may have gone with the host's controller, so the next request pings it at once."""
         self._is_doubted = self._favourite is not None
 
+    def forget_ping_key(self) -> None:
+        self._ping_key, self._ask_for_key_at = None, 0.0
+
     async def keep_watch(self, on_cut_off: Callable[[bool], None]) -> None:
         """Only the controller can tell whether the brokers are away, or just out of this host's reach."""
         while await self._overdue.wait():

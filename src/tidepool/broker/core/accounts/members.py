@@ -256,6 +256,11 @@ class Members:
         if not (member.key or member.revoked):
             self._store(replace(member, key=key))
 
+    def forget_brokers_keys(self) -> None:
+        """With an old one and a used token, a thief could repeat a join, and be sent the pool's keys."""
+        for broker in self.of_role(Role.BROKER):
+            self._store(replace(broker, key=""))
+
     def revoke(self, name: str) -> Member:
         member = self._members.get(name)
         if member is None:

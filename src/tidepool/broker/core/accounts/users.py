@@ -255,6 +255,13 @@ class Accounts:
         self.get(user)
         self._revoke(user, list(self._tokens[user]), Revoked.USER_TOKENS, user)
 
+    def replace_all_tokens(self, admin_token: str) -> None:
+        for digest in list(self._bearers):
+            self._outbox.boundary()
+            self._drop_token(digest)
+        self.set_user(UserRequest(ADMIN, admin=True))
+        self._store_token(ADMIN, hash_token(admin_token))
+
     def revoke_digest(self, digest: str) -> None:
         if user := self._bearers.get(digest):
             self._revoke(user, [digest], Revoked.TOKEN, digest)
