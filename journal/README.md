@@ -13,7 +13,7 @@ These are records of their time. [The manual](../README.md#the-manual) describes
 | | [simplifying-0.5](simplifying-0.5.md), [lines-of-0.6](lines-of-0.6.md) | Codes in place of words, three overworked names, and what a last reading found |
 | | [rooms](rooms.md) | Subfolders, the field's words, drills without safe points, and the quick tier |
 | | [splitting-the-instance](splitting-the-instance.md) | A host's instance as run, save and end, and the drivers behind one interface |
-| | [identity](identity.md), [one-package](one-package.md) | Certificates and enrolment; the Debian package, and desktops that are imaged afresh |
+| | [identity](identity.md), [changing-the-key](changing-the-key.md), [one-package](one-package.md) | Certificates, enrolment and a stolen backup; the Debian package, and desktops that are imaged afresh |
 | | [looking-after](looking-after.md) | Renewal, drains, backups and upgrades |
 | | [users-and-audit](users-and-audit.md), [signing-in](signing-in.md), [restricted-data](restricted-data.md) | Tokens, groups and the audit log; keeping a job on its campuses |
 | Broker | [broker-core](broker-core.md), [fair-share](fair-share.md) | The state machine, and whose job starts next |

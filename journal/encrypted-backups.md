@@ -1,6 +1,6 @@
-# Encrypted backups, and why the pool's key still cannot be changed
+# Encrypted backups
 
-**Problem.** A backup holds the pool's keys and every user's files, and the manual says to copy it to another machine. Whoever found one owned the pool.
+**Problem.** A backup holds the pool's keys and every user's files, and the manual says to copy it to another machine. Whoever found one owned the pool. [Changing the key](changing-the-key.md) is the cure, and this is the prevention.
 
 ## Where the key lives
 
@@ -21,18 +21,6 @@ The vault's own packs verify and mend records by their plain headers, so they ca
 Names are keyed hashes, as paths would show users and job numbers, and digests would confirm a guessed file. A user's equal blobs are still hard links.
 
 One difference remains. A damaged length hides the rest of that job's small records, where a plain pack would find the next sound one. `verify` reports it, and the next `take` fetches them again.
-
-## Rotation was not built
-
-A thief of a plain backup has three things, and changing fewer than all would only look safe:
-
-| Stolen | What a change needs |
-|---|---|
-| The authority's key | A new authority with the same subject, signed by the old one, so that a host that was off can still verify a broker. Renewal already answers only for the key on record. But a running node cannot drop an authority from its TLS contexts, and every client file pins the old one. |
-| The pool's secret | It signs stamps, receipts and saves that hosts keep for weeks, and that a restore trusts. It also seeds etcd's authority, so the members must restart in step. And it is how a backup knows its pool. |
-| One broker's key | Revoking and joining again, which works today. |
-
-The second is the hard part: old signatures must stay good for what was really issued before the change, and for nothing that the thief signs afterwards. Nothing records which is which.
 
 ## A second tester
 
