@@ -27,6 +27,8 @@ Jobs get the environment that Snakemake runs in. If its Python cannot travel, as
 Closing the terminal left jobs running, and the next run repeated them. Cancelling on `SIGHUP` would throw their hours away, and does nothing for a power cut.
 So each job has a note in `.snakemake/tidepool`, by its outputs, and a digest of its command, values and sent files in its variables. The next run takes over a job whose digest is the same, and removes any other.
 
+It first knew a file by its size, inode and modification time. A file that was rewritten with all three kept, as by `cp -p` between two files from one archive, then gave the old job's answer in five rules of five. The change time now counts too.
+
 The digest leaves out the environment's files, which change as Python compiles them, and which Snakemake does not track either. A rule that uses a set of texts has another digest in each process, and runs again. The first run's cancelled job of uploads stays until the pool drops it.
 
 ## Storage plugins
