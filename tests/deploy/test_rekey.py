@@ -1,6 +1,8 @@
 """`broker rekey` on folders, and the chain by which other nodes follow it."""
 
 import os
+import ssl
+from contextlib import suppress
 from itertools import count
 
 import pytest
@@ -12,7 +14,8 @@ from tidepool.client import ClientConfig
 from tidepool.client.deployment import init_pool
 from tidepool.config.node_file import NodeFile
 from tidepool.model.errors import Code
-from tidepool.net.tls import verify_own
+from tidepool.net.identity import Role, tls_name
+from tidepool.net.tls import client_context, is_of_unknown_authority, server_context, verify_own
 from tidepool.node import authority
 from tidepool.node.checked_file import write_checked
 from tidepool.node.folder import Folder, Layout
@@ -86,3 +89,32 @@ def test_a_node_follows_only_signatures_from_the_authority_that_it_trusts(signer
     forged = authority.sign_successor({"stolen": stolen, "own": own}[signer], thiefs)
     for chain in ((second, thiefs), (first, thiefs)):
         refused(Code.UNAVAILABLE, Succession(chain, (forged,)).after, second)
+
+
+def shake_hands(dialler, listener):
+    there, back = ssl.MemoryBIO(), ssl.MemoryBIO()
+    client = dialler.wrap_bio(back, there, server_hostname=tls_name(Role.BROKER))
+    server = listener.wrap_bio(there, back, server_side=True)
+    for side in (client, server, client, server):
+        with suppress(ssl.SSLWantReadError):
+            side.do_handshake()
+    return client, back
+
+
+def test_a_context_that_has_given_way_trusts_only_the_new_authority(tmp_path):
+    files, strangers = (broker := found(tmp_path)).credentials, []
+    dialler, old = client_context(files), server_context(files)
+    dialler.on_stranger = lambda: strangers.append(True)
+    _client, incoming = shake_hands(dialler, old)
+    rekey.install(broker, rekey.new_keys(broker))
+    new = server_context(files)
+    with pytest.raises(ssl.SSLCertVerificationError) as refusal:
+        shake_hands(dialler, new)
+    assert is_of_unknown_authority(refusal.value)
+    assert strangers
+    dialler.give_way_to(client_context(files))
+    assert shake_hands(dialler, new)[0].getpeercert()
+    with pytest.raises(ssl.SSLCertVerificationError):
+        shake_hands(dialler, old)
+    with pytest.raises(ssl.SSLError):
+        incoming.write(b"more")

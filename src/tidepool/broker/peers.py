@@ -27,6 +27,7 @@ from tidepool.model.problem import error_in
 from tidepool.net.addresses import checked_address
 from tidepool.net.http import json_response, require_member
 from tidepool.net.identity import Role, tls_name
+from tidepool.net.tls import is_of_unknown_authority
 from tidepool.node.checked_file import read_checked, write_checked
 from tidepool.node.folder import Folder
 from tidepool.node.version import VERSION, too_old
@@ -34,6 +35,10 @@ from tidepool.node.version import VERSION, too_old
 PATH = "/peers"
 DIAL_BACK_PATH = "/peers/dial-back"
 RETIRED = "The pool was restored from a backup without you. Stop, and move this folder aside."
+OTHER_KEY = (
+    "Another key than this broker's is in use at {}. If the pool's key is being changed, stop each broker "
+    "that lacks the new one, and run `tidepool broker rekey DIR --from FILE` on it."
+)
 FILLING = "This broker's vault is catching up with the files of {}."
 HAS_SALVAGE_FILE = "has-salvage"  # once the broker that a restore salvaged to has filled this vault
 REPLICATED_FROM = 3  # two members would stop when either did, which is worse than one
@@ -141,6 +146,7 @@ class BrokerPeers:
         self._refusals: Counter[Address] = Counter()
         self._misses: Counter[Address] = Counter()
         self._objections: dict[Address, TidepoolError] = {}  # their own reasons for giving no report
+        self._strangers: set[Address] = set()  # when last asked, their certificates were of another authority
         self._run = secrets.token_hex(8)
         self._has_rival: bool | None = None  # until it has looked
         self._copies: dict[tuple[str, str], float] = {}  # by name and place, when each last called
@@ -273,6 +279,8 @@ class BrokerPeers:
         """What this broker waits for, in its log and to its clients."""
         if waiting and any(each.subcode == Subcode.BROKER_RETIRED for each in self._objections.values()):
             waiting = RETIRED  # any advice on going on without the others would make a second pool
+        elif waiting and (strangers := self._strangers.intersection(self.others())):
+            waiting = OTHER_KEY.format(" and ".join(sorted(strangers)))  # likewise
         if waiting and waiting != self.standing.waiting:
             log.warning("%s", waiting)
         self.amend(waiting=waiting)
@@ -395,6 +403,8 @@ class BrokerPeers:
             self._adopt(report.roster)
         except (OSError, aiohttp.ClientError, TidepoolError) as error:
             self._callers.discard(address)
+            is_stranger = is_of_unknown_authority(getattr(error, "certificate_error", None))
+            self._strangers = self._strangers | {address} if is_stranger else self._strangers - {address}
             self._misses[address] += 1
             objects = isinstance(error, TidepoolError)
             if self._misses[address] == 1 or (objects and address not in self._objections):
@@ -408,6 +418,7 @@ class BrokerPeers:
             return None
         del self._misses[address], self._refusals[address]
         self._objections.pop(address, None)
+        self._strangers.discard(address)
         if self.vault_run in report.filled:
             self._filled_by.add(address)
             if self.roster.brokers.get(self._salvaged_to) == address:

@@ -13,6 +13,7 @@ VAULT_MARK = ("tidepool-vault", "http/1.1")
 SERVER_MARK = ("tidepool-server", "http/1.1")
 PEER_MARK = ("tidepool-peer",)
 _NO_CHECK_TIME = 0x200000  # OpenSSL's flag, which Python does not name
+_UNKNOWN_AUTHORITY = (7, 19, 20)  # its errors: a bad signature, an untrusted root, no issuer
 
 C = TypeVar("C", bound=ssl.SSLContext)
 
@@ -102,6 +103,10 @@ def unverified_context() -> ssl.SSLContext:
     context = _context(ssl.SSLContext, ssl.PROTOCOL_TLS_CLIENT)
     context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
     return context
+
+
+def is_of_unknown_authority(error: BaseException | None) -> bool:
+    return isinstance(error, ssl.SSLCertVerificationError) and error.verify_code in _UNKNOWN_AUTHORITY
 
 
 def verify_own(credentials: Credentials) -> None:
