@@ -51,10 +51,11 @@ Three more were changed without a failure. Brokers took a port of 127.0.0.1 that
 
 **Left.** Some tests need a job to get on within seconds: those of time limits, of `check --within`, and of calls under constant snapshots. Five such failed under the longer delays, and one on starved cores, where the longest test also ran out of time. Jobs have the idle class on the disk too, which `mq-deadline` may keep waiting for 10 s.
 
-## Three in one run of 0.6.0
+## Four in 0.6.0
 
 | Test | Cause | Done |
 |---|---|---|
 | `ps` through a relay | It met a snapshot, and listed the engine among the job's processes. | `ps` shows only what is below the reaper. |
 | A displaced job that shares memory | A wrong guess, by reading: one slow measure of a job ended its lending for good. It failed again, on a quiet machine. A job that is saved before it has first been looked at had no peak of memory on record, so no host would share with it: 25 of 25 that were saved at once. | It takes two slow measures in a row. A first save measures the job, and 25 of 25 have a peak. |
+| `backup rotate` | It leaves a fifth of the broker's disk free, and the machine had less. We first took it for a full disk, as the error said only that. | The error names the reserve. The tests set it, and a new one meets it. |
 | A job that exits with 85 all the time | One of its runs had no save and no decline, and it did not come again in 66 runs. A save that meets the end of a run is answered at that end, so the test's fixed gap began there, and met the next end too. Of 60 runs, 27 to 49 were saved at gaps up to 50 ms, and 7 at 60 ms, near a run's length. | After such a miss the test waits an eighth of its gap. |

@@ -16,6 +16,7 @@ from tidepool.local.pool import LocalPool
 from tidepool.model.errors import UNEXPECTED
 
 RECORDER = Path(__file__).with_name("recorder.sh")
+ROTATION = "tidepool.broker.backup.rotation"
 PATIENCE_SECONDS = 120
 BEGUN_BYTES = 16  # over one line of output. A snapshot, unlike an exit with 85, may come before any.
 
@@ -43,6 +44,14 @@ class World:
         process = self._stack.enter_context(subprocess.Popen(command, env=environment, **options))
         self._stack.callback(process.kill)
         return process
+
+    def rotate(self, broker, backups, free_share=0.0):
+        """`backup rotate`, however full this machine's disk is."""
+        code = f"{ROTATION}.FREE_SHARE = {free_share}; runpy.run_module('tidepool.cli', run_name='__main__')"
+        command = [sys.executable, "-c", f"import runpy, {ROTATION}; {code}", "backup", "rotate"]
+        done = subprocess.run([*command, broker, backups], capture_output=True, text=True)
+        assert free_share or done.returncode == 0, done.stderr
+        return done
 
     def local(self, action, *names):
         self.run("local", action, self.path, *names)

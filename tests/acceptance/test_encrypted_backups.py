@@ -18,7 +18,7 @@ def test_it_hides_everything_is_mended_when_damaged_and_restores_whole(up, tmp_p
     spec = JobSpec(("sh", "-c", f"echo {SECRET}; cp in out"), results=("out",))
     world.client.wait(job := world.client.submit(spec, inputs={"in": data}))
     lines = world.finish(recorder := world.saved(world.record()).id)
-    world.run("backup", "rotate", broker, backups)
+    world.rotate(broker, backups)
 
     world.run("backup", "encrypt", key)
     world.run("backup", "encrypt", key)
@@ -26,7 +26,7 @@ def test_it_hides_everything_is_mended_when_damaged_and_restores_whole(up, tmp_p
     assert not (tmp_path / "other").exists()
     (tmp_path / "other").write_text(f"tidepool-backup-key-{'0' * 64}")
     assert "Name a new folder" in world.run("backup", "take", broker, backup, check=False).stderr
-    assert "encrypted" in world.run("backup", "rotate", broker, backups).stdout
+    assert "encrypted" in world.rotate(broker, backups).stdout
     world.run("backup", "verify", backups / "previous")
 
     files = [each for each in backup.rglob("*") if each.is_file()]
@@ -66,11 +66,11 @@ def test_a_change_of_key_after_an_unfinished_backup_keeps_the_last_whole_one(up,
     broker = world.node(world.pool.nodes[0].name)
     backups.mkdir()
     world.run("backup", "encrypt", key)
-    world.run("backup", "rotate", broker, backups)
+    world.rotate(broker, backups)
     (backups / "latest").rename(backups / "previous")
     BackupFolder(backups / "latest", key=bytes(32)).prepare()  # all that a killed run has left
     world.run("backup", "encrypt", tmp_path / "new", "--replace")
-    world.run("backup", "rotate", broker, backups)
+    world.rotate(broker, backups)
 
     key.write_text(f"Clé de mai\n{key.read_text()}", "utf-16", newline="\r\n")
     world.run("backup", "verify", backups / "previous", "--key", key)

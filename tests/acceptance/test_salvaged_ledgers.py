@@ -53,10 +53,18 @@ def test_a_running_job_goes_on_from_the_old_ledgers_last_save_with_all_its_outpu
 def test_a_damaged_backup_does_not_stop_the_unattended_ones(up):
     world = up()
     (backups := world.folder / "backups").mkdir()
-    world.run("backup", "rotate", world.node(BROKER), backups)
+    world.rotate(world.node(BROKER), backups)
     (backups / "latest/pool").write_bytes(bytes(100))
-    assert "was damaged" in world.run("backup", "rotate", world.node(BROKER), backups).stderr
+    assert "was damaged" in world.rotate(world.node(BROKER), backups).stderr
     world.run("backup", "verify", backups / "latest")
+
+
+def test_an_unattended_backup_leaves_the_broker_its_share_of_the_disk(up):
+    world = up()
+    world.run("wait", world.submit("--", "echo", "a line"))
+    (backups := world.folder / "backups").mkdir()
+    refused = world.rotate(world.node(BROKER), backups, free_share=1)
+    assert refused.returncode and "must stay free for the broker" in refused.stderr
 
 
 def test_a_ledger_that_outlives_its_vault_names_the_jobs_whose_files_are_gone(up):
@@ -108,7 +116,7 @@ def test_unattended_backups_keep_two_at_most_and_the_pool_says_when_there_is_non
     said = world.run("brokers").stdout
     assert "No broker knows of a backup" in said and "on one disk" in said
     for kept in (["latest"], ["latest", "previous"], ["latest", "previous"]):
-        world.run("backup", "rotate", world.node(BROKER), backups)
+        world.rotate(world.node(BROKER), backups)
         assert sorted(each.name for each in backups.iterdir() if each.is_dir()) == kept
         world.until(lambda: "as is the last backup" in world.run("brokers").stdout)
         assert "knows of a backup" not in world.run("doctor", world.node(BROKER), check=False).stdout

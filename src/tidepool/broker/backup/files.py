@@ -21,6 +21,7 @@ from tidepool.model.ids import Address, JobId
 from tidepool.model.job import Gap, JobRecord, Output
 from tidepool.model.limits import MAX_PAGE
 from tidepool.model.spec import Bundle
+from tidepool.model.units import format_size
 from tidepool.model.views import JobPage, JobView
 from tidepool.node.folder import PoolKeys
 
@@ -175,7 +176,10 @@ class Reader:
         )
 
     def _not_stored(self, _name: str, _namespace: Namespace, _began: float) -> None:
-        raise TidepoolError(Code.UNFIT_MACHINE, "The backup's disk is full, or cannot be written.")
+        why = "The backup's disk is full, or cannot be written."
+        if reserve := self.disk.reserve:
+            why += f" {format_size(reserve)} of it must stay free for the broker."
+        raise TidepoolError(Code.UNFIT_MACHINE, why)
 
 
 def _times_of(job: JobView | JobRecord) -> list[float]:
