@@ -18,6 +18,7 @@ from tidepool.model.host_messages import (
     Due,
     Holding,
     News,
+    Persist,
     Phase,
     Prepare,
     Transfer,
@@ -549,3 +550,20 @@ def test_an_exit_with_85_is_saved_though_no_save_is_due():
     host.wait(8)
     assert host.step(events.SafePoint) == "Continue"
     assert host.step(events.SafePoint, 0, True) == "Capture"
+
+
+def test_a_draft_that_is_being_written_is_not_dropped_by_a_repeated_order_after_a_reclaim():
+    host = holder()
+    host.tell(replace(transfer(SECOND, size=1), in_memory=True))
+    host.tell(events.TransferEnded("7", "t", copy=events.Copy(SECOND, 1, 0, in_memory=True)))
+    assert host.tell(Persist("7", SECOND)) == "PersistCopy"
+    host.tell(events.Lending(False))
+    assert host.tell(Persist("7", SECOND)) == ""
+
+
+def test_a_host_falls_idle_when_a_reclaim_turns_away_all_that_it_had_of_a_job():
+    host = Script()
+    host.tell(replace(transfer(FIRST, size=1), in_memory=True))
+    assert host.core.is_busy
+    host.tell(events.Lending(False))
+    assert not host.core.is_busy

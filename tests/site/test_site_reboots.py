@@ -208,3 +208,17 @@ def test_hosts_that_are_overdue_are_not_awaited_behind_one_that_stays():
     pool.until(detector.are_many_due)
     pool.until(lambda: not detector.are_many_due(), 500)
     assert stays.agent
+
+
+@pytest.mark.parametrize("is_back", [True, False])
+def test_a_trial_with_the_only_copy_of_much_work_is_awaited_through_a_pause(is_back):
+    job = with_an_old_save(pool := new_pool())
+    runner = reboot_all(pool, job)
+    pool.until(lambda: len(pool.starts(job)) == 2, 400)
+    runner.pause()
+    pool.run(40)
+    if is_back:
+        runner.resume()
+        assert repeated(pool, job) == 0
+    else:
+        pool.until(lambda: len(pool.starts(job)) == 3, 55)

@@ -51,11 +51,13 @@ class Copies:
         """False if there is nothing to wait for."""
         if checkpoint not in self.kept or self.is_on_disk(checkpoint):
             return False
-        if not may_write:
-            self.drop(checkpoint)
-        elif checkpoint not in self._persisting:
+        if checkpoint in self._persisting:  # it may be on the disk already, where rule 5 keeps it
+            return True
+        if may_write:
             self._persisting.add(checkpoint)
             self._effects.append(PersistCopy(self._job, checkpoint))
+        else:
+            self.drop(checkpoint)
         return may_write
 
     @property

@@ -14,6 +14,7 @@ from tidepool.model.site_messages import Claim, Note
 from tidepool.site.copies.keeper import Keeper
 from tidepool.site.copies.origins import awaits_trial, newest_draft
 from tidepool.site.copies.rescue import rescue
+from tidepool.site.copies.save import Capture
 from tidepool.site.copies.saving import Saving
 from tidepool.site.fleet import Host
 from tidepool.site.job import Job, RunPhase
@@ -24,6 +25,7 @@ from tidepool.site.state import CampusState
 
 # Times the unsaved work, so a takeover costs at most 5% of a cut. Waiting only delays the trial's output.
 CUT_PATIENCE = 20
+PAUSE_SHARE = 0.1  # of the work that only a silent trial has
 
 
 class Trials:
@@ -191,9 +193,18 @@ class Trials:
             job.run.may_try(is_alone=True) if state.is_alone else awaits_trial(state, job, host)
         ):
             self._restoring.wait(job, is_dead=False)
+        elif not is_dead and self._may_be_paused(job, trial, host, draft):
+            self._restoring.enter(job, RunPhase.GRACE)
         else:
             job.run.failed_trials += has_failed
             self._drop(job, host)
+
+    def _may_be_paused(self, job: Job, trial: Trial, host: Host, draft: Capture | None) -> bool:
+        """Nothing can run beside a silent trial without closing it, so it is worth a part of its work."""
+        state = self._state
+        work = trial.ran_before - job.saved_seconds + host.since - (job.run.started_at or host.since)
+        at_stake = work - (job.work_in(draft) if draft else 0.0)
+        return not state.clock.reached(host.since + min(PAUSE_SHARE * at_stake, state.tuning.pause_seconds))
 
     def _drop(self, job: Job, host: Host, why: str = "") -> None:
         self._restoring.enter(job, RunPhase.SPECULATIVE)
