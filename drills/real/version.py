@@ -9,6 +9,7 @@ import sys
 import tempfile
 import threading
 import time
+import tomllib
 from contextlib import suppress
 from pathlib import Path
 from typing import Any
@@ -37,6 +38,13 @@ def _printed(done: subprocess.CompletedProcess[str]) -> str:
     return done.stdout
 
 
+def _name_release(folder: Path) -> None:
+    """Or its nodes would claim the version that is installed."""
+    project = tomllib.loads((folder / "pyproject.toml").read_text())["project"]
+    (info := folder / "src" / f"tidepool_cloud-{project['version']}.dist-info").mkdir()
+    (info / "METADATA").write_text(f"Name: {project['name']}\nVersion: {project['version']}\n")
+
+
 class Version:
     def __init__(self, commit: str | None, folder: Path, client_file: Path) -> None:
         """The commit is unpacked in `folder`. None stands for the code that is installed."""
@@ -44,8 +52,9 @@ class Version:
         if commit:
             folder.mkdir()
             root = Path(__file__).parents[2]
-            archive = subprocess.check_output(["git", "archive", commit, "src"], cwd=root)
+            archive = subprocess.check_output(["git", "archive", commit, "src", "pyproject.toml"], cwd=root)
             subprocess.run(["tar", "-x", "-C", folder], input=archive, check=True)
+            _name_release(folder)
             self._environment["PYTHONPATH"] = str(folder / "src")
             if (folder / "src/tidepool/engine").exists():
                 engine = [sys.executable, "-m", "tidepool.engine"]
