@@ -2,10 +2,12 @@
 
     python -m drills.upgrade --old 7b7da0f5 [--new HEAD] [--brokers 3] [--hosts-first]
 
-Users keep the old client throughout. Long jobs run until the upgrade is over, and short ones keep arriving.
+Users keep the old client throughout. Long jobs of each kind run until the upgrade is over, short ones keep
+arriving, and a long queue waits for a lab that is drained. It needs TIDEPOOL_TEST_IMAGE for its VMs.
 """
 
 import argparse
+import os
 import secrets
 import signal
 import sys
@@ -19,8 +21,9 @@ from pathlib import Path
 from typing import Any
 
 import msgspec
+from msgspec.structs import replace
 
-from drills.real.answers import WrongAnswer
+from drills.real.answers import WrongAnswer, unbroken
 from drills.real.backlog import DAILY_WRITES, Backlog
 from drills.real.version import PATIENCE_SECONDS, Version
 from drills.scenario import MB, JobClass
@@ -29,23 +32,27 @@ from tidepool.local.processes import Process
 from tidepool.node.folder import Folder
 from tidepool.node.renewal import LAST_RETRY_SECONDS, expiry_of
 
-LONG_JOBS = 5
 STREAMS_OF_SHORT_JOBS = 2
 LONG_SECONDS = 24 * 3600.0  # unless they are told to finish
 FINISH = f"/tmp/finish-{secrets.token_hex(8)}"  # as a long job sees it
 LAST_SECONDS = 30.0  # in which every long job must have been told where to finish
 SHORT_SECONDS = 2.0
-QUEUED_SECONDS = 8
+QUEUED_TASKS = 500  # besides the backlog's
+GATE = "gate"  # the lab, and its label, for which the queue waits
+HELD_VM_SECONDS = 90.0  # it is held at its first save
 SETTLE_SECONDS = 3.0  # after each step, so that each mixture of versions has to work
 KIND = JobClass("upgrade", (1.0,), memory=256 * MB, disk=256 * MB, checkpoint_every=2.0, input_size=MB)
+VM_KIND = replace(KIND, checkpoint_every=5.0)
+LONG_JOBS = [("snapshot", True)] * 3 + [("files", True), ("files", False)]  # and whether it offers
 
 
 class Drill:
-    def __init__(self, folder: Path, old: str, new: str) -> None:
+    def __init__(self, folder: Path, old: str, new: str, image: str) -> None:
         self.pool = folder / "pool"
         self.old = Version(old, folder / "old", self.pool / "client.toml")
         self.new = Version(new, folder / "new", self.pool / "client.toml")
         self._folder = folder
+        self._as_vm = "--runtime=vm", f"--image={image}"
         self._backlog = Backlog(folder, self.old, self.new)
         self._upgraded = threading.Event()
         self._long: dict[str, dict[str, Any]] = {}  # each long job's latest status
@@ -53,30 +60,42 @@ class Drill:
         self._right: list[str] = []
 
     def bring_up(self, brokers: int) -> None:
-        limits = {"daily_writes": DAILY_WRITES} if self.old.has_drafts else {}
-        campuses = [
-            {"name": name, "lab": [{"name": f"{name}-{n}", "hosts": 1, "slots": 2} for n in "123"], **limits}
-            for name in ("north", "south")
-        ]
+        labs = {
+            campus: [{"name": f"{campus}-{n}", "hosts": 1, "slots": 2} for n in "123"]
+            for campus in ("north", "south")
+        }
+        labs["south"].append({"name": GATE, "hosts": 1, "slots": 4, "labels": [GATE]})
+        campuses = [{"name": name, "lab": labs[name], "daily_writes": DAILY_WRITES} for name in labs]
         (fleet := self._folder / "fleet.toml").write_bytes(msgspec.toml.encode({"campus": campuses}))
         self.old("local", "up", self.pool, "--fleet", fleet, "--brokers", brokers)
+        self.old("drain", GATE, "--wait")
 
     def run(self, *, hosts_first: bool) -> None:
-        print(f"The pool holds {self._backlog.lay_down(pause=QUEUED_SECONDS)}.")
-        with ThreadPoolExecutor(LONG_JOBS + STREAMS_OF_SHORT_JOBS) as users:
+        print(f"The pool holds {self._backlog.lay_down(GATE)}.")
+        array, held_vm = self._queue_an_array(), self._hold_a_vm()
+        with ThreadPoolExecutor(len(LONG_JOBS) + STREAMS_OF_SHORT_JOBS) as users:
             began = time.monotonic()
-            jobs = [self.old.submit(f"long-{n}", KIND, LONG_SECONDS, FINISH) for n in range(LONG_JOBS)]
+            vm = self.old.submit("vm", VM_KIND, LONG_SECONDS, *self._as_vm, offers=False)
+            jobs = [
+                self.old.submit(
+                    f"long-{number}", KIND, LONG_SECONDS, f"--checkpoint={way}", offers=offers, until=FINISH
+                )
+                for number, (way, offers) in enumerate(LONG_JOBS)
+            ]
             work = [users.submit(self._follow_long, job) for job in jobs]
             work += [users.submit(self._keep_submitting, number) for number in range(STREAMS_OF_SHORT_JOBS)]
             try:
-                self._long = {job: {"saved_checkpoint": 0} for job in jobs}
+                self._long = {job: {"saved_checkpoint": 0} for job in (*jobs, vm)}
                 self._await_saves()
-                self.new("backup", "take", self._nodes("broker")[0]["dir"], self._folder / "backup")
+                self._backlog.draft()
+                self._prepare()
                 if hosts_first:
                     self._upgrade_hosts_first()
                 else:
                     self._upgrade_servers()
+                    self._lose_a_drafted_job()
                     self._upgrade_hosts()
+                self._stop_vm(vm)
                 self._finish(jobs, began)
             except BaseException:
                 for job in jobs:  # or their followers would keep the drill waiting
@@ -86,23 +105,63 @@ class Drill:
                 self._upgraded.set()
             for each in work:
                 each.result()
+        self.old("release", held_vm)
+        self.new("undrain", GATE)
+        self._check_array(array)
+        self._check(held_vm, HELD_VM_SECONDS, self.old("logs", held_vm, "-f"))
         self._check_the_end(jobs)
+
+    def _queue_an_array(self) -> str:
+        needs = f"--array={QUEUED_TASKS}", f"--label={GATE}", "--memory=64MB", "--disk=64MB", "--result=out"
+        return self.old("submit", *needs, "--", "sh", "-c", "echo $TIDEPOOL_TASK >out").strip()
+
+    def _hold_a_vm(self) -> str:
+        """A guest cannot be told when to finish. This one keeps its end for an upgraded host."""
+        job = self.old.submit("held-vm", VM_KIND, HELD_VM_SECONDS, *self._as_vm, offers=False)
+        self._long = {job: {"saved_checkpoint": 0}}
+        self._await_saves()
+        self.old("hold", job)
+        return job
+
+    def _prepare(self) -> None:
+        """The changelog's first step, which comes before the new release is installed."""
+        brokers = [node["dir"] for node in self._nodes("broker")]
+        self.old("backup", "take", brokers[0], self._folder / "backup")
+        for broker in brokers:
+            self.old("doctor", broker)
 
     def _upgrade_servers(self) -> None:
         epochs = {job: view["epoch"] for job, view in self._long.items()}
         for node in sorted(self._nodes("broker"), key=lambda node: node["leader"]) + self._nodes("site"):
-            self.new("brokers", "--timeout", "5m")
+            self.new("brokers", "--wait", "--timeout", "5m")
             self._restart([node])
         if interrupted := [job for job, view in self._long.items() if view["epoch"] != epochs[job]]:
             raise WrongAnswer(f"upgrading the servers interrupted {interrupted}")
 
+    def _lose_a_drafted_job(self) -> None:
+        """The new controller must bring it back from a draft that only an old host has."""
+        before = self._backlog.draft()
+        self.new("local", "kill", self.pool, before["host"])
+        self.old("local", "start", self.pool, before["host"])
+        deadline = time.monotonic() + PATIENCE_SECONDS
+        while (last := self.new.json("history", before["id"])["instances"][-1])["epoch"] == before["epoch"]:
+            if time.monotonic() > deadline:
+                raise WrongAnswer(f"job {before['id']} is not restored")
+            time.sleep(0.5)
+        if last["resumed_from"] <= before["saved_checkpoint"]:
+            raise WrongAnswer(f"job {before['id']} went back to its save, though it had a draft")
+        print(f"{before['host']} was killed, and job {before['id']} resumed from its draft.")
+        self._await_saves()
+
     def _upgrade_hosts(self) -> None:
         """Every other lab is drained first."""
         hosts = self._nodes("host")
+        if len(self.new.json("hosts", "--outdated")) != len(hosts):
+            raise WrongAnswer("`hosts --outdated` does not list every host")
         for number, lab in enumerate(sorted({host["lab"] for host in hosts})):
-            drains = number % 2 == 0
+            drains = number % 2 == 1 and lab != GATE
             if drains:
-                self.new("drain", lab, "--timeout", "1m")
+                self.new("drain", lab, "--wait", "--timeout", "2m")
             self._restart([host for host in hosts if host["lab"] == lab])
             if drains:
                 self.new("undrain", lab)
@@ -113,7 +172,7 @@ class Drill:
         for lab in sorted({host["lab"] for host in hosts}):
             self._restart([host for host in hosts if host["lab"] == lab], may_wait=True)
         for node in sorted(self._nodes("broker"), key=lambda node: node["leader"]) + self._nodes("site"):
-            self.new("brokers", "--timeout", "5m")
+            self.new("brokers", "--wait", "--timeout", "5m")
             self._restart([node], may_wait=True)
         self._await_saves()
 
@@ -155,6 +214,19 @@ class Drill:
         self._long[job] = view
         return view
 
+    def _stop_vm(self, job: str) -> None:
+        """Once it has printed more, since a guest that hangs is still saved."""
+        printed, deadline = self._status(job)["output_bytes"], time.monotonic() + PATIENCE_SECONDS
+        while self._status(job)["output_bytes"] == printed:
+            if time.monotonic() > deadline:
+                raise WrongAnswer(f"the VM of job {job} prints no more")
+            time.sleep(0.5)
+        self.old("cancel", job)
+        output = self.new("logs", job)
+        lines, _ = unbroken(output[: output.rindex("\n") + 1])
+        if [int(line["step"]) for line in lines] != list(range(len(lines))):
+            raise WrongAnswer(f"the VM of job {job} skipped or repeated a step")
+
     def _finish(self, jobs: list[str], began: float) -> None:
         """Names a step that no job can have reached. Repeats itself, as a job may be between hosts."""
         for job in jobs:
@@ -191,10 +263,18 @@ class Drill:
             raise WrongAnswer(f"the output of job {job} changed after it was followed")
         self._right.append(job)
 
+    def _check_array(self, array: str) -> None:
+        self.old("wait", array)
+        self.old("fetch", array, folder := self._folder / "answers" / array)
+        if any((folder / str(task) / "out").read_text() != f"{task}\n" for task in range(QUEUED_TASKS)):
+            raise WrongAnswer(f"a task of array {array} has a wrong result")
+
     def _check_the_end(self, long_jobs: list[str]) -> None:
         print(f"All {self._backlog.check()} jobs of the backlog were right.")
-        if self.new.json("pool")["jobs"] != {"succeeded": len(self._right)}:
+        if self.new.json("pool")["jobs"] != {"succeeded": len(self._right) + QUEUED_TASKS, "cancelled": 1}:
             raise WrongAnswer("the pool has other jobs than those that were submitted")
+        if self.new.json("hosts", "--outdated"):
+            raise WrongAnswer("`hosts --outdated` lists a host that was upgraded")
         deadline = time.monotonic() + LAST_RETRY_SECONDS  # a host may have asked while the brokers were old
         for node in self._nodes("broker", "site", "host"):
             folder = Folder.load(Path(node["dir"]))
@@ -224,9 +304,11 @@ def main() -> None:
     parser.add_argument("--hosts-first", action="store_true", help="the reverse of the manual's order")
     parser.add_argument("--folder", type=Path, help="a new one, for the pool and its logs")
     options = parser.parse_args()
+    if not (image := os.environ.get("TIDEPOOL_TEST_IMAGE")):
+        parser.error("set TIDEPOOL_TEST_IMAGE to a folder that `tidepool image build` has made")
     folder = options.folder or Path(tempfile.mkdtemp(prefix="tidepool-upgrade-"))
     folder.mkdir(exist_ok=True)
-    drill = Drill(folder.absolute(), options.old, options.new)
+    drill = Drill(folder.absolute(), options.old, options.new, image)
     drill.bring_up(options.brokers)
     try:
         drill.run(hosts_first=options.hosts_first)

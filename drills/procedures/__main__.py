@@ -31,7 +31,7 @@ def passes(name: str, folder: Path, options: argparse.Namespace) -> bool:
     try:
         machines.bring_up(procedure.brokers, options.uplink)
         if not options.no_backlog:
-            machines.say("the pool holds " + machines.backlog.lay_down(f"--label={READER_LABEL}"))
+            machines.say("the pool holds " + machines.backlog.lay_down(READER_LABEL))
         with users.at_work():
             procedure.follow(machines, users)
             users.await_progress()

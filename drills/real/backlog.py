@@ -6,6 +6,7 @@ from pathlib import Path
 
 from drills.real.answers import WrongAnswer
 from drills.real.version import PATIENCE_SECONDS, Version
+from drills.record import Json
 
 DAILY_WRITES = "100MB"  # so few that a job which is left to the pool gets drafts
 _USER = "backlog"
@@ -29,11 +30,12 @@ class Backlog:
         self._outputs: dict[str, str] = {}
         self._drafter: tuple[str, str] | None = None
 
-    def lay_down(self, *gate: str, pause: int = 0) -> str:
-        """Queued jobs wait by the flags of `gate`, or behind each other's `pause`. Says what it made."""
+    def lay_down(self, gate: str) -> str:
+        """Queued jobs wait for a host with the label `gate`. Says what it made."""
+        gated = f"--label={gate}"
         self._folder.mkdir()
         self._file.write_text(self._admins[0]("token", "user", _USER))
-        finished = self._submit_many(_FINISHED, (), 0)
+        finished = self._submit_many(_FINISHED)
         for job in finished[-4:]:
             self._old("wait", job)
         made = [f"{_FINISHED} finished jobs", f"{_QUEUED} queued"]
@@ -42,9 +44,9 @@ class Backlog:
             made.append("a rerun")
         if self._old.has_drafts:
             self._start_drafter()
-            self._mend_sweep(gate)
+            self._mend_sweep(gated)
             made += ["a snapshot with a draft", "a mended sweep", "two readers"]
-        self._submit_many(_QUEUED, gate, pause)
+        self._submit_many(_QUEUED, gated)
         return ", ".join(made)
 
     def check(self) -> int:
@@ -65,6 +67,11 @@ class Backlog:
             self._new("remove", job)
         return len(self._outputs) + bool(self._drafter)
 
+    def draft(self) -> Json:
+        """The status of the job that makes drafts, once it has one."""
+        assert self._drafter
+        return self._await(self._old, self._drafter[0], "draft_age_seconds")
+
     def release(self) -> None:
         if not self._outputs:
             return
@@ -80,9 +87,9 @@ class Backlog:
     def _submit(self, *arguments: str) -> str:
         return self._old("submit", *_SMALL, *arguments).strip()
 
-    def _submit_many(self, count: int, gate: tuple[str, ...], pause: int) -> list[str]:
+    def _submit_many(self, count: int, *flags: str) -> list[str]:
         def submit(number: int) -> str:
-            job = self._submit(*gate, "--", "sh", "-c", f"sleep {pause}; echo {number}")
+            job = self._submit(*flags, "--", "echo", str(number))
             self._outputs[job] = f"{number}\n"
             return job
 
@@ -96,20 +103,20 @@ class Backlog:
         self._await(self._old, failed, "ended_at")
         self._outputs[self._old("rerun", failed).strip()] = "again\n"
 
-    def _mend_sweep(self, gate: tuple[str, ...]) -> None:
+    def _mend_sweep(self, gated: str) -> None:
         """One reader is held by the row that failed, and the other comes after its rerun."""
         (table := self._folder / "rows.csv").write_text("name\na\nb\nc\n")
         for name, text in {"a": "1\n", "b": "", "c": "3\n"}.items():
             (self._folder / name).write_text(text)
         each = f"--input={self._folder}/{{name}}"
         sweep = self._submit(f"--each={table}", each, "--result=out", "--", "sh", "-c", "grep . {name} >out")
-        reader = self._submit(*gate, f"--data=job:{sweep}", "--", "sh", "-c", f"cat /data/{sweep}/*/out")
+        reader = self._submit(gated, f"--data=job:{sweep}", "--", "sh", "-c", f"cat /data/{sweep}/*/out")
         for task in range(3):
             self._await(self._old, f"{sweep}.{task}", "ended_at")
         (self._folder / "b").write_text("2\n")
         self._old("wait", self._old("rerun", sweep, each).strip())
         self._outputs[reader] = "1\n2\n3\n"
-        self._outputs[self._submit(*gate, f"--input=job:{sweep}.1/out", "--", "cat", "out")] = "2\n"
+        self._outputs[self._submit(gated, f"--input=job:{sweep}.1/out", "--", "cat", "out")] = "2\n"
 
     def _start_drafter(self) -> None:
         job = self._submit("--", "python3", "-c", _DRAFTER)
@@ -120,9 +127,10 @@ class Backlog:
         self._await(self._old, job, "draft_age_seconds")
         self._drafter = job, self._old("logs", job)
 
-    def _await(self, version: Version, job: str, field: str) -> None:
+    def _await(self, version: Version, job: str, field: str) -> Json:
         deadline = time.monotonic() + PATIENCE_SECONDS
         while not (view := version.json("status", job))[field]:
             if time.monotonic() > deadline:
                 raise WrongAnswer(f"job {job} gets no {field}: {view['state']}, {view['reason']}")
             time.sleep(1)
+        return dict(view)

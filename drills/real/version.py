@@ -95,14 +95,14 @@ class Version:
     def json(self, *arguments: object) -> Any:
         return json.loads(self(*arguments, "--json"))
 
-    def submit(self, key: str, kind: JobClass, length: float, until: str = "") -> str:
+    def submit(self, key: str, kind: JobClass, length: float, *flags: str, **plan: object) -> str:
         """The standard job, as every release takes it: with the default kind of checkpoint, and offers."""
         batch = Batch("admin", kind, (Task(length, 8 * MB),))
         with tempfile.TemporaryDirectory() as scratch:
             arguments = submit_arguments(key, batch, Path(scratch))
             arguments.remove(f"--checkpoint={kind.checkpoint}")
-            arguments[-1] = json.dumps(json.loads(arguments[-1]) | {"offers": True, "until": until})
-            return self("submit", *arguments).strip()
+            arguments[-1] = json.dumps(json.loads(arguments[-1]) | {"offers": True} | plan)
+            return self("submit", *flags, *arguments).strip()
 
     def check(self, job: str, kind: JobClass, length: float, output: str, folder: Path) -> None:
         """That the standard job succeeds, and that its results and history go with that output."""
