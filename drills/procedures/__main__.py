@@ -36,7 +36,7 @@ def passes(name: str, folder: Path, options: argparse.Namespace) -> bool:
             procedure.follow(machines, users)
             users.await_progress()
         fates = read_back(machines, users.jobs)
-    except (WrongAnswer, TidepoolError, TimeoutExpired) as error:
+    except (WrongAnswer, TidepoolError, TimeoutExpired, TimeoutError) as error:
         print(f"FAILED {name}: {error}. The logs are in {folder}.", flush=True)
         return False
     finally:

@@ -7,6 +7,7 @@ from pathlib import Path
 from drills.real.answers import WrongAnswer
 from drills.real.version import PATIENCE_SECONDS, Version
 from drills.record import Json
+from tidepool.client import Client, JobState
 
 DAILY_WRITES = "100MB"  # so few that a job which is left to the pool gets drafts
 _USER = "backlog"
@@ -54,8 +55,12 @@ class Backlog:
         if not self._outputs:
             return 0
         self._file.write_text(self._admins[1]("token", "user", _USER))
-        with ThreadPoolExecutor(3) as threads:
-            list(threads.map(self._check_output, self._outputs))
+        with Client(self._file) as client:  # a command for each would take half of a drill's CPU
+            for job, right in self._outputs.items():
+                if (view := client.wait(job, timeout=PATIENCE_SECONDS)).state is not JobState.SUCCEEDED:
+                    raise WrongAnswer(f"job {job} is {view.state}: {view.reason}")
+                if (output := b"".join(client.logs(job)).decode()) != right:
+                    raise WrongAnswer(f"job {job} printed {output!r}, and not {right!r}")
         if self._drafter:
             job, output = self._drafter
             self._await(self._new, job, "host")
@@ -63,8 +68,8 @@ class Backlog:
             if self._new("logs", job) != output:
                 raise WrongAnswer(f"job {job}, which had a draft, started afresh")
             self._new("cancel", job)
-        for job in sorted((each["id"] for each in self._new.json("status", "--all")), key=int, reverse=True):
-            self._new("remove", job)
+        jobs = [each["id"] for each in self._new.json("status", "--all")]
+        self._new("remove", *sorted(jobs, key=int, reverse=True))
         return len(self._outputs) + bool(self._drafter)
 
     def draft(self) -> Json:
@@ -76,13 +81,8 @@ class Backlog:
         if not self._outputs:
             return
         self._file.write_text(self._admins[1]("token", "user", _USER))
-        for job in self._new.json("status", "--all", "--state", "held"):
-            self._new("release", job["id"])
-
-    def _check_output(self, job: str) -> None:
-        self._new("wait", job)
-        if (output := self._new("logs", job)) != self._outputs[job]:
-            raise WrongAnswer(f"job {job} printed {output!r}, and not {self._outputs[job]!r}")
+        if held := self._new.json("status", "--all", "--state", "held"):
+            self._new("release", *(job["id"] for job in held))
 
     def _submit(self, *arguments: str) -> str:
         return self._old("submit", *_SMALL, *arguments).strip()
