@@ -161,6 +161,22 @@ async def test_a_pool_grows_to_three_and_replaces_its_first_broker(one, tmp_path
     assert [set(one.blobs(name)) for name in ("b2", "b3", "b4")] == [everything] * 3
 
 
+@pytest.mark.parametrize("is_being_filled", [True, False])
+async def test_a_new_broker_passes_on_to_another_what_it_is_filled_with(one, tmp_path, is_being_filled):
+    (tmp_path / "input").write_bytes(random.Random(1).randbytes(1 << 20))
+    job = one.run_job(inputs=await one.as_user(upload_inputs, [("input", tmp_path / "input")]))
+    await one.print(one.host(), job, b"early")
+    await one.start("b2", "b3")
+    await one.catch_up_once("b2")  # while it has nothing
+    await one.running["b2"].fills({"b1", "b3"}, ["b1"] * is_being_filled)
+    source = one.running["b1"]
+    await source.catch_up.level(source.replicas, *source.peers.among({"b2": one.members["b2"]}))
+    assert one.lagging("b2") == []
+    await one.catch_up_once("b2")
+    assert set(one.blobs("b3")) == (set(one.blobs("b1")) if is_being_filled else set())
+    assert one.lagging("b1") == ["b3"]
+
+
 @pytest.mark.parametrize("through", ["b1", "b3"])
 @pytest.mark.usefixtures("either_way")
 async def test_a_write_that_a_running_broker_missed_is_made_up(three, through):

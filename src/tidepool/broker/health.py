@@ -106,7 +106,7 @@ class Health:
         while True:
             with suppress(TidepoolError):
                 self._peers.vault_run, self._peers.filled = await self._vault.reach(
-                    Vault.fills, self._peers.keep_mirrors()
+                    Vault.fills, self._peers.keep_mirrors(), self._peers.yet_to_fill()
                 )
             if self.is_led() and self._peers.roster.brokers and not self._peers.yet_to_fill():
                 self._has_caught_up = True

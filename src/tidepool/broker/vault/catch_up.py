@@ -3,7 +3,8 @@
 Each broker pushes. It compares all its namespaces with a peer that is new or has restarted, since that peer's
 disk may be old or empty, and again now and then. In between it compares only those where a write was missed.
 A namespace is owed until the peer has all of it. The oldest debt goes first, but one that fails goes to the
-back of the queue, so it holds up no other.
+back of the queue, so it holds up no other. A broker that is being filled passes on what it receives, so that
+two new ones do not each draw everything through the same uplink.
 """
 
 import asyncio
@@ -12,7 +13,7 @@ import random
 import secrets
 import time
 from collections import Counter, deque
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Collection, Iterator
 from contextlib import suppress
 from dataclasses import dataclass, field
 from itertools import chain, islice
@@ -52,6 +53,7 @@ class _Standing:
     compared_run: str = ""  # the run of that broker with which everything was last compared
     compare_at: float = 0.0
     missed: _Dates = field(default_factory=dict)  # since the last round began
+    to_pass_on: set[Namespace] = field(default_factory=set)  # likewise. Their source answers for them.
     owed: _Owed = field(default_factory=dict)
     owed_since: _Dates = field(default_factory=dict)  # those of `owed` that are not just being checked again
     unlisted: list[OSError] = field(default_factory=list)  # what hid namespaces from the last full comparison
@@ -73,7 +75,13 @@ class CatchUp:
     def __init__(self, me: str) -> None:
         self._me = me
         self.run_id = secrets.token_hex(8)  # a new one has every peer compare in full
+        self.sources: Collection[str] = ()  # the brokers that are still filling this one
         self._standings: dict[str, _Standing] = {}
+
+    def received(self, namespace: Namespace) -> None:
+        for name, standing in self._standings.items() if self.sources else ():
+            if name not in self.sources and len(standing.to_pass_on) < MAX_NOTED_NAMESPACES:
+                standing.to_pass_on.add(namespace)
 
     def missed(self, name: str, namespace: Namespace, began: float = _ALWAYS) -> None:
         """A peer that has not been met yet needs no note, since it will be compared in full."""
@@ -130,6 +138,8 @@ async def _round(replicas: Replicas, peer: Peer, standing: _Standing) -> None:
     """Raises unless the peer now has everything but what it has missed meanwhile."""
     try:
         run = await peer.post("run", None, str)
+        while standing.to_pass_on:
+            standing.owed.setdefault(standing.to_pass_on.pop(), _NEVER)
         for namespace, date in standing.missed.items():
             standing.owed.setdefault(namespace, _NEVER)
             standing.owed_since[namespace] = min(standing.owed_since.get(namespace, inf), date)

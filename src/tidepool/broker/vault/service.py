@@ -100,9 +100,9 @@ class Vault:
             - self.replicas.copier.overdue()
         )
 
-    async def fills(self, answering: set[str]) -> tuple[str, tuple[str, ...]]:
-        """Takes the other brokers that answer. Gives this vault's run, and those that it has filled."""
-        self.replicas.answering = answering
+    async def fills(self, answering: set[str], sources: Sequence[str] = ()) -> tuple[str, tuple[str, ...]]:
+        """Takes the brokers that answer, and those yet to fill it. Gives its run, and those it has filled."""
+        self.replicas.answering, self.catch_up.sources = answering, sources
         return self.catch_up.run_id, self.catch_up.filled_runs()
 
     async def disk_trouble(self, others_can_serve: bool) -> str:
@@ -201,7 +201,10 @@ class Vault:
 
     async def store(self, writes: list[Write]) -> list[str]:
         """For another broker. What went wrong with each, if anything."""
-        return await asyncio.gather(*map(self.replicas.copier.store, writes))
+        troubles = await asyncio.gather(*map(self.replicas.copier.store, writes))
+        for write in writes:
+            self.catch_up.received(write.namespace)
+        return troubles
 
     async def read_ledger_file(self, namespace: Namespace) -> bytes:
         return await self.replicas.read(namespace, namespace.upload[0])
