@@ -236,6 +236,23 @@ async def test_a_vault_that_has_just_started_waits_for_its_shares_but_not_for_ev
     asking.cancel()
 
 
+async def test_a_broker_that_has_just_joined_is_sent_nothing_unpaced(gate, monkeypatch):
+    monkeypatch.setattr(uplinks, "FIRST_SHARES_SECONDS", 60)
+    monkeypatch.setattr(uplinks, "IDLE_ASK_SECONDS", 3600)
+    links, campuses = uplinks.Uplinks("b1"), {"b1": "north"}
+
+    async def shares(using):
+        return Shares(tuple((way, n) for n, way in enumerate(WAYS)), dict(campuses))
+
+    asking = asyncio.create_task(links.keep_shares(shares))
+    await asyncio.sleep(0)
+    assert links.is_near("north")
+    campuses["b2"] = "south"
+    assert b"".join([piece async for piece in links.body_for("b2", DATA)]) == DATA
+    assert gate.megabytes == {Way("north", False): 1, Way("south", True): 1}
+    asking.cancel()
+
+
 async def test_a_follower_gets_its_shares_from_the_leader(three):
     three.core.members.add(Member("b2", Role.BROKER, "south", address="b2:1"))
     shares = await three.running["b2"].leader_client.shares((Way("south", True),))

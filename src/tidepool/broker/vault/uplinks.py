@@ -41,6 +41,7 @@ class Uplinks:
     def __init__(self, me: str) -> None:
         self._me = me
         self._campuses: dict[str, CampusName] = {}
+        self._asked_about: set[str] = set()
         self._lanes: dict[Way, _Lane] = {}
         self._used: set[Way] = set()  # since it last asked
         self._claimed: set[Way] = set()
@@ -57,10 +58,13 @@ class Uplinks:
             await self._begun.wait()
             await self.send(self._campuses.get(broker, ""), size)
 
-        may_cross = (
-            self._ways(self._campuses.get(broker, ""), len(blob), sending=True) or not self._begun.is_set()
-        )
-        return Pieces(blob, admit) if may_cross and len(blob) > UNPACED_BYTES else blob
+        if len(blob) <= UNPACED_BYTES:
+            return blob
+        if self._campuses and broker not in self._campuses and broker not in self._asked_about:
+            self._asked_about.add(broker)  # it has joined since the last shares, and is about to be filled
+            self._begin()
+        may_cross = self._ways(self._campuses.get(broker, ""), len(blob), sending=True)
+        return Pieces(blob, admit) if may_cross or not self._begun.is_set() else blob
 
     def is_near(self, campus: CampusName) -> bool:
         return self._campuses.get(self._me) == campus
@@ -85,8 +89,7 @@ class Uplinks:
                 pacer.charge(max(0, size - int(pacer.rate * HARMLESS_BURST_SECONDS)))
 
     async def keep_shares(self, ask: Callable[[tuple[Way, ...]], Awaitable[Shares]]) -> NoReturn:
-        self._begun.clear()
-        asyncio.get_running_loop().call_later(FIRST_SHARES_SECONDS, self._begun.set)
+        self._begin()
         while True:
             self._unclaimed.clear()
             self._claimed = self._used | {way for way, lane in self._lanes.items() if lane.turn.locked()}
@@ -106,6 +109,12 @@ class Uplinks:
                 self._lanes[way] = _Lane(rate)
             self._lanes[way].pacer.rate = rate
         self._begun.set()
+
+    def _begin(self) -> None:
+        """Has it ask for shares at once, and large blobs wait a little for them."""
+        self._begun.clear()
+        self._unclaimed.set()
+        asyncio.get_running_loop().call_later(FIRST_SHARES_SECONDS, self._begun.set)
 
     def _ways(self, campus: CampusName, size: int, *, sending: bool) -> tuple[Way, ...]:
         """The far one first, so that the queue for a thin uplink holds up no other campus."""
