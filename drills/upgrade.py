@@ -304,6 +304,7 @@ def main() -> None:
     parser.add_argument("--hosts-first", action="store_true", help="the reverse of the manual's order")
     parser.add_argument("--folder", type=Path, help="a new one, for the pool and its logs")
     options = parser.parse_args()
+    signal.signal(signal.SIGTERM, signal.default_int_handler)  # so that the pool is shut down
     if not (image := os.environ.get("TIDEPOOL_TEST_IMAGE")):
         parser.error("set TIDEPOOL_TEST_IMAGE to a folder that `tidepool image build` has made")
     folder = options.folder or Path(tempfile.mkdtemp(prefix="tidepool-upgrade-"))

@@ -17,8 +17,8 @@ _DRAFTER = """
 import os, time
 print(os.urandom(8).hex(), flush=True)
 while True:
-    state = os.urandom(100_000)
-    time.sleep(0.2)
+    state = os.urandom(4_000_000)  # with much less, saves fit the budget too, and the plan wavers
+    time.sleep(0.9)
 """
 
 
