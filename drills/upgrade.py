@@ -143,13 +143,7 @@ class Drill:
         before = self._backlog.draft()
         self.new("local", "kill", self.pool, before["host"])
         self.old("local", "start", self.pool, before["host"])
-        deadline = time.monotonic() + PATIENCE_SECONDS
-        while (last := self.new.json("history", before["id"])["instances"][-1])["epoch"] == before["epoch"]:
-            if time.monotonic() > deadline:
-                raise WrongAnswer(f"job {before['id']} is not restored")
-            time.sleep(0.5)
-        if last["resumed_from"] <= before["saved_checkpoint"]:
-            raise WrongAnswer(f"job {before['id']} went back to its save, though it had a draft")
+        self._backlog.check_rescue(before)
         print(f"{before['host']} was killed, and job {before['id']} resumed from its draft.")
         self._await_saves()
 

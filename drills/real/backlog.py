@@ -77,6 +77,16 @@ class Backlog:
         assert self._drafter
         return self._await(self._old, self._drafter[0], "draft_age_seconds")
 
+    def check_rescue(self, before: Json) -> None:
+        """That the job, whose host was lost after `draft` gave that status, goes on from the draft."""
+        job, deadline = before["id"], time.monotonic() + PATIENCE_SECONDS
+        while (last := self._new.json("history", job)["instances"][-1])["epoch"] == before["epoch"]:
+            if time.monotonic() > deadline:
+                raise WrongAnswer(f"job {job} is not restored")
+            time.sleep(0.5)
+        if last["resumed_from"] <= before["saved_checkpoint"]:
+            raise WrongAnswer(f"job {job} went back to its save, though it had a draft")
+
     def release(self) -> None:
         if not self._outputs:
             return
