@@ -182,10 +182,19 @@ class Machines:
     def check_nodes(self) -> None:
         if ended := [name for name in self._new_and_running if not Process.of_node(self.dir(name))]:
             raise WrongAnswer(f"{ended} ended by themselves")
+        self._await_hosts()
         for log in (*self.dir("").glob(f"*/{LOG_FILE}"), *self.folder.glob(f"aside/*/{LOG_FILE}")):
             text = log.read_text(errors="replace")
             if self.old is self.new and ("Traceback" in text or UNEXPECTED in text):
                 raise WrongAnswer(f"every answer was right, but {log} has an unexpected error")
+
+    def _await_hosts(self) -> None:
+        """The pool must have every host that runs."""
+        running, deadline = {name for name in self._new_and_running if "-host" in name}, time.monotonic() + 60
+        while missing := running - {h["name"] for h in self.new.json("hosts") if h["state"] == "ready"}:
+            if time.monotonic() > deadline:
+                raise WrongAnswer(f"{sorted(missing)} run, but are not ready in the pool")
+            time.sleep(1)
 
     def _keep_killing(self, chance: Random, over: threading.Event) -> None:
         over.wait(chance.uniform(*_FIRST_KILL_SECONDS))

@@ -156,7 +156,9 @@ def halt(pool: Machines, users: Users, *, accepts_loss: bool) -> None:
         pool.wait_for_brokers()
 
 
-def restore(pool: Machines, users: Users, *, salvages: bool, is_too_old: bool = False) -> None:
+def restore(
+    pool: Machines, users: Users, *, salvages: bool, is_too_old: bool = False, twice: bool = False
+) -> None:
     backup, folder = pool.folder / "backup", pool.dir("broker1")
     take = partial(pool.insist, lambda: pool.old("backup", "take", folder, backup))
     take()
@@ -171,12 +173,20 @@ def restore(pool: Machines, users: Users, *, salvages: bool, is_too_old: bool = 
     users.await_progress()
     pool.stop(*pool.brokers)
     salvage = [f"--salvage={pool.set_aside(broker)}" for broker in list(pool.brokers)]
+    late = salvage.pop() if twice else None
     if not salvages:  # otherwise all that was acknowledged is owed
         users.accept_loss(since)
     pool.step("backup", "restore", backup, folder, *(salvage if salvages else ["--backup-only"]))
     pool.hand_out((folder / "admin.toml").read_text())
     pool.brokers = ["broker1"]
     pool.start("broker1")
+    if twice:  # the last old folder turns up late
+        pool.wait_for_brokers()
+        users.await_progress()
+        pool.stop("broker1")
+        pool.step("backup", "restore", backup, folder, late)
+        pool.hand_out((folder / "admin.toml").read_text())
+        pool.start("broker1")
     if is_too_old:  # the new broker would refuse its controllers
         pool.stop(*HOSTS, *SITES)
         pool.start(*SITES, *HOSTS)
@@ -196,6 +206,18 @@ def restore(pool: Machines, users: Users, *, salvages: bool, is_too_old: bool = 
         add_brokers(pool, 2)
     if pool.old is not pool.new and not is_too_old:
         upgrade_the_rest(pool)
+
+
+def rekey(pool: Machines, _: Users) -> None:
+    pool.stop(*pool.brokers)
+    first, *others = map(pool.dir, sorted(pool.brokers))
+    pool.step("broker", "rekey", first)
+    for folder in others:
+        pool.step("broker", "rekey", folder, "--from", first / "credentials/pool.json")
+    pool.start(*pool.brokers)
+    pool.hand_out((first / "admin.toml").read_text())
+    with pool.kills():
+        pool.wait_for_brokers()
 
 
 def upgrade(pool: Machines, _: Users) -> None:
@@ -273,6 +295,8 @@ PROCEDURES = {
     "halt-and-recover": Procedure(partial(halt, accepts_loss=True), 1),
     "restore": Procedure(partial(restore, salvages=True), 3),
     "restore-unsalvaged": Procedure(partial(restore, salvages=False), 1),
+    "restore-twice": Procedure(partial(restore, salvages=True, twice=True), 3),
+    "rekey": Procedure(rekey, 3),
     "reinstall": Procedure(reinstall, 1),
     "shut-out": Procedure(shut_out, 3),
 }
