@@ -46,6 +46,8 @@ One pass should not touch the followers, so about eight points of that row are n
 
 - **Batches** go over plain HTTP requests, at most one in 80 ms once a burst of ten is used up. That makes their cost constant, and keeps the old handling of dead
   connections. A broker of 0.3.0 refuses a batch, and is then asked item by item. The price is about 0.1 s for each upload under load, for which no job waits but at its end.
+  That price was also paid by **each part of a transfer** that asks for one at a time, as a host does for its inputs: 12 parts a second, whatever their size. A question that has come eight times, at most half a second apart, now goes alone.
+  A job with 400 MB of `data` that packs to a tenth then started in 1.9 s, against 8.1, and with random bytes in 6.8 s, against 8.2 (`drills.bench.remote_data`, one run each). Keeping the leader's answer for a second would cost less, but a revoked host could go on reading.
 - **The log** is only read after a crash, so readers, scrubbing and backups are as they were. A write for one job alone skips it, as it would spare no sync.
   A test found that a job could print what looks like a record, which a torn write would then have replayed into another user's folder. Each record now repeats its file's random name.
 - **One core.** The vault used 96% of a core and held the interpreter's lock for half of the time. The rest went in waking threads on other cores, at every system call.

@@ -7,8 +7,9 @@ import msgspec
 import pytest
 
 from tests.vault.test_vault_service import refused
+from tidepool.broker.vault import leader_client
 from tidepool.broker.vault.namespace import Namespace, Write
-from tidepool.broker.vault.questions import WriteForJob
+from tidepool.broker.vault.questions import Several, WriteForJob
 from tidepool.broker.vault.service import Vault
 from tidepool.client.downloads import fetch_results
 from tidepool.files import blobs
@@ -33,6 +34,15 @@ def results(tmp_path, size=200_000):
     (tmp_path / "job").mkdir()
     (tmp_path / "job/answer").write_bytes(random.Random(0).randbytes(size))
     return pack_results(tmp_path / "job").packed
+
+
+async def test_the_later_parts_of_a_transfer_wait_for_no_batch(three, monkeypatch):
+    monkeypatch.setattr(leader_client, "TRANSFER_SECONDS", 3600)
+    vault, question, asked = three.running["b1"], WriteForJob("h1", three.run_job(), 1), []
+    answer = vault.leader_client.answer
+    vault.leader_client.answer = lambda each: asked.append(each) or answer(each)
+    grants = {(await vault.grant(question))[0] for _ in range(leader_client.TRANSFER_REPEATS + 1)}
+    assert len(grants) == 1 and Several((question,)) in asked and question in asked
 
 
 async def test_saves_that_come_together_share_a_question_and_a_message_to_each_broker(three):

@@ -17,6 +17,7 @@ from tidepool.broker.vault.batcher import Batcher
 from tidepool.broker.vault.peers import VaultPeers
 from tidepool.broker.vault.questions import Answer, Brokers, Question, Routine, Several, ShareUplinks
 from tidepool.model.errors import Code, TidepoolError
+from tidepool.model.lru import LruCache
 from tidepool.model.problem import Problem
 from tidepool.net.calls import Reach
 
@@ -26,6 +27,8 @@ HEDGE_SECONDS = 0.1
 ASK_AGAIN_SECONDS = 0.2
 QUESTIONS_AT_ONCE = 24
 TRUST_SECONDS = 0.5  # since the leader last answered anyone; until then it is busy, and not gone
+# So many repeats of a question, none further apart than this, are a transfer that asks for each part.
+TRANSFER_REPEATS, TRANSFER_SECONDS, REMEMBERED_QUESTIONS = 8, 0.5, 1000
 
 Call: TypeAlias = Callable[[Callable[[BrokerCore], Answer]], Awaitable[Answer]]
 Answering: TypeAlias = Callable[[Question], Awaitable[Answer]]
@@ -64,15 +67,17 @@ class LeaderClient:
         self._turns = asyncio.Semaphore(QUESTIONS_AT_ONCE)
         self._found_none_at = -inf
         self._routine = Batcher(self._ask_several)
+        self._repeats = LruCache[int, tuple[int, float]](REMEMBERED_QUESTIONS)
 
     async def answer(self, question: Question) -> Answer:
         return await self._local_core(LocalCore.answer, question)
 
     async def ask(self, question: Question) -> Answer:
         """Raises the leader's refusal."""
-        answer = await (
-            self._routine.submit(question) if isinstance(question, Routine) else self._ask(question)
-        )
+        if isinstance(question, Routine) and not self._is_of_a_transfer(question):
+            answer = await self._routine.submit(question)
+        else:
+            answer = await self._ask(question)
         if answer.refusal:
             raise answer.refusal.error()
         self._peers.named_by_leader = answer.brokers
@@ -80,6 +85,14 @@ class LeaderClient:
 
     async def close(self) -> None:
         await self._routine.close()
+
+    def _is_of_a_transfer(self, question: Routine) -> bool:
+        """One that waited for a batch each time would move only 12 parts a second."""
+        key, now = hash(question), time.monotonic()
+        repeats, asked_at = self._repeats.get(key) or (0, -inf)
+        repeats = repeats + 1 if now < asked_at + TRANSFER_SECONDS else 0
+        self._repeats.put(key, (repeats, now))
+        return repeats >= TRANSFER_REPEATS
 
     async def _ask_several(self, questions: list[Routine]) -> list[Answer]:
         answer = await self._ask(Several(tuple(questions)))
