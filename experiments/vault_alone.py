@@ -43,8 +43,8 @@ from tidepool.net.http import client_session, json_response, serve_entrance
 from tidepool.net.identity import Identity, Role
 from tidepool.net.tls import Credentials, client_context, server_context
 from tidepool.node.authority import Authority, new_authority, new_key, public_key_of
+from tidepool.node.heap import SERVER_GC_OBJECTS
 from tidepool.node.one_core import keep_on_one_core
-from tidepool.node.running import SERVER_GC_OBJECTS
 
 BROKERS, HOSTS, SEGMENTS, WARM_UP_SECONDS = ("b1", "b2", "b3"), 300, 65, 6
 

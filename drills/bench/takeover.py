@@ -35,7 +35,7 @@ from tidepool.model.fleet import CampusPlan, HostInfo, HostState, Offer, Peer, R
 from tidepool.model.ids import JobId
 from tidepool.model.job import JobRecord, JobState, Placement, Proposal, SaveCost, Saved, Stamp
 from tidepool.model.spec import CHECKPOINT, GIB, SNAPSHOTS, JobSpec, Resources
-from tidepool.node.running import SERVER_GC_OBJECTS, TAKEOVER_SECONDS
+from tidepool.node.heap import SERVER_GC_OBJECTS, TAKEOVER_SECONDS
 from tidepool.policy.tuning import Tuning
 from tidepool.site import server
 from tidepool.site.controller import ControllerCore, MustStop, Probe, ToConnection

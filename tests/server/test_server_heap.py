@@ -1,9 +1,24 @@
-import asyncio
+import gc
+import time
+import weakref
 from pathlib import Path
 
-from tidepool.node import running
+import pytest
+
+from tidepool.node import heap
 
 BLOCK_KIB = 64  # too small to be mapped by itself
+
+
+@pytest.fixture(autouse=True)
+def thawed():
+    yield
+    gc.unfreeze()
+
+
+class Cycle:
+    def __init__(self):
+        self.itself = self
 
 
 def resident_kib():
@@ -11,11 +26,29 @@ def resident_kib():
 
 
 def test_a_server_gives_back_the_holes_in_its_heap():
-    async def collect():
-        running._collect_now_and_then()
-
     blocks = [b"x" * (BLOCK_KIB << 10) for _ in range(1000)]
     del blocks[::2]
     before = resident_kib()
-    asyncio.run(collect())
+    heap.Collector().collect(time.monotonic())
     assert before - resident_kib() > len(blocks) * BLOCK_KIB / 2
+
+
+@pytest.mark.parametrize(
+    ("resident", "available", "hours", "is_collected"),
+    [(150, 9000, 100, False), (300, 9000, 1, False), (300, 9000, 7, True), (150, 100, 5, True)],
+)
+def test_a_large_server_walks_old_objects_only_when_memory_grows(
+    monkeypatch, resident, available, hours, is_collected
+):
+    memory = {"VmRSS": 100, "MemAvailable": 9000}
+    monkeypatch.setattr(heap, "_kibibytes", lambda file, field: memory[field])
+    monkeypatch.setattr(heap, "BRIEF_SECONDS", 0.0)
+    monkeypatch.setattr(heap, "WALK_SHARE", 0.1)
+    collector, old = heap.Collector(), Cycle()
+    collector.collect(0.0)
+    was_old, was_young = weakref.ref(old), weakref.ref(Cycle())
+    del old
+    memory.update(VmRSS=resident, MemAvailable=available)
+    collector.collect(hours * 3600.0)
+    assert was_young() is None
+    assert (was_old() is None) == is_collected

@@ -27,7 +27,7 @@ from tidepool.model.host_messages import Inspect, Tail
 from tidepool.model.ids import JobId, UserName
 from tidepool.model.job import JobRecord, Stamp, Stream
 from tidepool.model.live import Answer, Question
-from tidepool.node.running import TAKEOVER_SECONDS, put_off_collections
+from tidepool.node.heap import TAKEOVER_SECONDS, put_off_collections
 
 T = TypeVar("T")
 

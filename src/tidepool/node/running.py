@@ -9,7 +9,6 @@ import os
 import resource
 import signal
 import socket
-import threading
 import time
 from collections.abc import Callable, Coroutine, Iterable, Iterator
 from contextlib import contextmanager
@@ -23,17 +22,13 @@ from tidepool.durable import make_directory
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.net.identity import Role
 from tidepool.node.folder import Folder, Layout, writing_in
+from tidepool.node.heap import COLLECT_SECONDS, SERVER_GC_OBJECTS, Collector
 from tidepool.node.logs import start_logging
 from tidepool.node.spares import SETTLED_SECONDS
 
 Work: TypeAlias = Coroutine[Any, Any, None]
 Entry: TypeAlias = Callable[[Folder], Work]  # called before there is a loop, so it may fork
 
-# With Python's 700, the timers of thousands of connections live long enough to bring on full collections.
-SERVER_GC_OBJECTS = 50_000
-TAKEOVER_SECONDS = 8.0
-COLLECT_SECONDS = 60.0
-COLLECT_SHARE = 0.0005  # of a core, which spaces out the collections of a large server
 SPARES_SECONDS = 3600.0  # so that a renewed certificate has one too
 _PR_SET_PDEATHSIG = 1
 _LAST_WORDS_SECONDS = 1.0
@@ -112,29 +107,10 @@ def log_unless_only_a_dropped_dial(loop: asyncio.AbstractEventLoop, context: dic
         loop.default_exception_handler(context)
 
 
-def put_off_collections() -> None:
-    """A takeover makes a million objects that all live on. Walking them would take a fifth of its time."""
-    if gc.isenabled():
-        gc.disable()
-        timer = threading.Timer(TAKEOVER_SECONDS, gc.enable)  # the loop's might end with it first
-        timer.daemon = True
-        timer.start()
-
-
-def _collect_now_and_then() -> None:
-    """A closed connection is few objects in a cycle, with 256 KiB of buffer. Counting objects misses that."""
-    began = time.thread_time()
-    gc.collect()
-    # Each TLS read takes 256 KiB and keeps a few bytes of it, which leaves ever more holes in the heap.
-    ctypes.CDLL(None).malloc_trim(0)
-    pause = max(COLLECT_SECONDS, (time.thread_time() - began) / COLLECT_SHARE)
-    asyncio.get_running_loop().call_later(pause, _collect_now_and_then)
-
-
 def _tend_loop(*, is_server: bool) -> None:
     asyncio.get_running_loop().set_exception_handler(log_unless_only_a_dropped_dial)
     if is_server:  # an agent trims itself more often
-        asyncio.get_running_loop().call_later(COLLECT_SECONDS, _collect_now_and_then)
+        asyncio.get_running_loop().call_later(COLLECT_SECONDS, Collector().keep_collecting)
 
 
 async def _keep_spares(folder: Folder) -> None:

@@ -35,9 +35,9 @@ from tidepool.net.http import client_session, require_member, serve
 from tidepool.net.identity import Role, tls_name
 from tidepool.net.knock import knock
 from tidepool.node.folder import Folder
+from tidepool.node.heap import put_off_collections
 from tidepool.node.known_brokers import KnownBrokers
 from tidepool.node.renewal import NodeTls
-from tidepool.node.running import put_off_collections
 from tidepool.node.servers import NO_BROKER_ANSWERS, ask_for_servers
 from tidepool.node.version import is_too_old, too_old
 from tidepool.policy.tuning import Tuning
