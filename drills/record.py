@@ -7,7 +7,7 @@ import time
 from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
-from typing import Any, TypeAlias, TypeVar
+from typing import Any, Protocol, TypeAlias, TypeVar
 
 import msgspec
 from msgspec import Struct, field
@@ -166,6 +166,10 @@ Event: TypeAlias = (
     | End
 )
 Hook: TypeAlias = Callable[[Event], None]
+
+
+class Writer(Protocol):
+    def write(self, event: Event, /) -> None: ...
 
 
 class Recorder:

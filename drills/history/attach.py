@@ -16,7 +16,8 @@ import click
 from drills import trace
 from drills.history.witness import Witness
 from drills.real.api import Api, new_session
-from drills.real.researcher import Researchers, probe
+from drills.real.crew import Crew, Setting
+from drills.real.researcher import probe
 from drills.record import Begin, End, NodeEntry, Recorder
 from drills.scenario import Scenario, read_scenario
 from tidepool.client import Client, ClientConfig
@@ -25,6 +26,7 @@ from tidepool.durable import make_directory, write_file
 _FILE = click.Path(exists=True, dir_okay=False, path_type=Path)
 _ASKING_SECONDS = 60.0
 _TICK_SECONDS = 0.1
+_JOBS_A_PROCESS, _MOST_PROCESSES = 4000, 6
 
 
 @click.command()
@@ -73,19 +75,21 @@ async def load(
 ) -> None:
     """Begins at `begin.at`, and returns once the jobs are judged or out of time."""
     brokers = list(ClientConfig.load(admin_file).brokers)
+    processes = min(_MOST_PROCESSES, 1 + scenario.unfinished_jobs // _JOBS_A_PROCESS)
+    crew = Crew(Setting([tidepool], users, brokers, folder, begin.at + scenario.duration, processes))
     async with new_session() as session:
         admin = Api(session, admin_file, brokers)
-        apis = {user: Api(session, each, brokers) for user, each in users.items()}
-        await asyncio.sleep(begin.at - time.time())
-        with closing(Recorder(folder, Witness(folder, admin_file, begin))) as record:
-            record.write(begin)
-            people = Researchers([tidepool], apis, record, folder, begin.at + scenario.duration)
-            try:
-                with suppress(TimeoutError):
-                    async with asyncio.timeout(scenario.duration + scenario.drain):
-                        await asyncio.gather(_work(scenario, begin, people), _probe(admin, record, probes_at))
-            finally:
-                record.write(End())
+        with crew.started():
+            await asyncio.sleep(begin.at - time.time())
+            with closing(Recorder(folder, Witness(folder, admin_file, begin))) as record:
+                record.write(begin)
+                work = _submit(scenario, begin, crew), crew.record(record), _probe(admin, record, probes_at)
+                try:
+                    with suppress(TimeoutError):
+                        async with asyncio.timeout(scenario.duration + scenario.drain):
+                            await asyncio.gather(*work)
+                finally:
+                    record.write(End())
 
 
 async def _probe(admin: Api, record: Recorder, times: Sequence[float]) -> None:
@@ -104,14 +108,13 @@ async def _nodes(admin: Api, brokers: list[str]) -> list[NodeEntry]:
     ]
 
 
-async def _work(scenario: Scenario, begin: Begin, people: Researchers) -> None:
+async def _submit(scenario: Scenario, begin: Begin, crew: Crew) -> None:
     arrivals, zero, numbers = trace.Arrivals(scenario, begin.seed), time.monotonic(), itertools.count()
-    async with asyncio.TaskGroup() as group:
-        while (now := time.monotonic() - zero) < scenario.duration:
-            for batch in arrivals.due(now, people.unfinished):
-                people.unfinished += len(batch.tasks)
-                group.create_task(people.see_through(f"batch{next(numbers)}", batch))
-            await asyncio.sleep(_TICK_SECONDS)
+    while (now := time.monotonic() - zero) < scenario.duration:
+        for batch in arrivals.due(now, crew.unfinished):
+            crew.submit(f"batch{next(numbers)}", batch)
+        await asyncio.sleep(_TICK_SECONDS)
+    crew.submit_no_more()
 
 
 if __name__ == "__main__":

@@ -9,7 +9,7 @@ from functools import cached_property
 from pathlib import Path
 from typing import Any, Protocol, TypeAlias, TypeVar
 
-from drills.history.testimony import Decay, Heads, Survey, Testimony, read_testimony
+from drills.history.testimony import Decay, Heads, Stored, Survey, Testimony, read_testimony
 from drills.real.researcher import OVER
 from drills.record import Begin, Crash, Event, Fault, History, Json, Output, Status, Submit, read_record
 from drills.scenario import ON_VAULTS, Action
@@ -136,6 +136,10 @@ class Evidence:
             host: grouped((status for _, status in same), lambda status: status.job)
             for host, same in grouped(pairs, lambda pair: pair[0]).items()
         }
+
+    @cached_property
+    def stored(self) -> dict[str, list[Stored]]:
+        return grouped(self.every(Stored), lambda each: each.job)
 
     @cached_property
     def server_outages(self) -> list[Outage]:

@@ -9,6 +9,7 @@ The others are for what the record cannot show, as it has only some statuses:
 - A holder answers from the time of the save, unless `_came_by_repair` finds the one that it replaced.
 - A disk may have, in place of its save, any later one up to the next status.
 - `_took_over`: a save that is first seen after a restore no longer names the holder that now runs the job.
+  On many machines, hosts' own notes say who had stored such a save when it was committed.
 - Clocks may differ a little, and a safe point may be dated late by a failover. A guest's is not dated at all.
 """
 
@@ -40,6 +41,8 @@ def two_labs_hold_each_save(run: Evidence) -> Iterator[str]:
             is_first = status is run.saves[job][number]
             if is_first and _span_two_labs(run, holders) and _took_over(run, status):
                 holders.add(status.view["host"])
+            if is_first and _span_two_labs(run, holders) and status.view["epoch"] > epoch:
+                holders |= _stored_before_commit(run, status)
             if is_first or (status.view["host"], status.view["epoch"]) == (saver, epoch):
                 holders -= {saver}
             if not _span_two_labs(run, holders):
@@ -57,6 +60,12 @@ def _runner_at_commit(run: Evidence, job: str, number: int) -> tuple[str, int]:
         if each.get("from_draft") and each["resumed_from"] == number and each["started_at"] < saved_at
     ]
     return trials[-1] if trials else saver
+
+
+def _stored_before_commit(run: Evidence, save: Status) -> set[str]:
+    committed = save.view["saved_at"] + _MACHINES_DIFFER_SECONDS
+    notes = run.stored.get(save.job, ())
+    return {each.host for each in notes if each.number == _number(save) and each.at < committed}
 
 
 def _span_two_labs(run: Evidence, hosts: set[str]) -> bool:

@@ -80,6 +80,14 @@ class Survey(Entry, frozen=True):
     unchanged_since: float | None = None  # given by a machine that cannot see which holders `status` names
 
 
+class Stored(Entry, frozen=True):
+    """A host's agent noted, outside the pool, that it had verified and synced that checkpoint."""
+
+    host: str
+    job: str
+    number: int
+
+
 class Drain(Entry, frozen=True):
     """Written just before the undrain."""
 
@@ -269,7 +277,7 @@ _OfVaults: TypeAlias = Shelved | ReadBack | Stock | Rot | Story
 _OfErrands: TypeAlias = (
     Drain | Backup | Certificates | Signalled | Hold | Decay | Charged | Resumed | Gathered | Unanswered
 )
-_OfReads: TypeAlias = Attempt | Cancelled | Refusal | Listing | Survey | Status | Output
+_OfReads: TypeAlias = Attempt | Cancelled | Refusal | Listing | Survey | Stored | Status | Output
 _OfLines: TypeAlias = Printed | Fate | Notified | MetParked | History
 Testimony: TypeAlias = (
     _OfReads | Fault | Marked | Sighting | _OfErrands | _OfVaults | _OfLines | AskedSave | Revoked

@@ -17,7 +17,7 @@ from drills.computing.programs import PROGRAMS, build
 from drills.jobs import standard
 from drills.real.answers import WrongAnswer, check_program, check_standard
 from drills.real.api import Api, DrillError
-from drills.record import Answer, History, Json, Output, Probe, Recorder, Status, Submit, Withdraw
+from drills.record import Answer, History, Json, Output, Probe, Recorder, Status, Submit, Withdraw, Writer
 from drills.trace import Batch, Task
 from tidepool.client import Client
 from tidepool.model.errors import TidepoolError
@@ -51,8 +51,16 @@ class Job:
 
 class Researchers:
     def __init__(
-        self, command: list[str], apis: dict[str, Api], record: Recorder, folder: Path, cutoff: float
+        self,
+        command: list[str],
+        apis: dict[str, Api],
+        record: Writer,
+        folder: Path,
+        cutoff: float,
+        processes: int = 1,
     ) -> None:
+        """The run's jobs may be shared out among so many `processes`."""
+        self._processes = processes
         self.jobs: list[Job] = []
         self.unfinished = 0
         self._command = command
@@ -60,9 +68,13 @@ class Researchers:
         self._record = record
         self._folder = folder
         self._cutoff = cutoff
-        self._commands = asyncio.Semaphore(8)
-        self._judges = asyncio.Semaphore(_MOST_JUDGED)
+        self._commands = asyncio.Semaphore(max(2, 8 // processes))
+        self._judges = asyncio.Semaphore(max(8, _MOST_JUDGED // processes))
         self._clients: dict[Path, SimpleQueue[Client]] = defaultdict(SimpleQueue)
+
+    @property
+    def _run_size(self) -> int:
+        return self._processes * len(self.jobs)
 
     async def see_through(self, key: str, batch: Batch) -> None:
         """The caller has added the batch's jobs to `unfinished`."""
@@ -79,7 +91,7 @@ class Researchers:
                 for view in views:
                     if not jobs[view["id"]].is_over:
                         self._note(jobs[view["id"]], sent, view)
-                pause = max(_SAMPLE_SECONDS, self.unfinished / _JOB_SAMPLES_A_SECOND)
+                pause = max(_SAMPLE_SECONDS, self._processes * self.unfinished / _JOB_SAMPLES_A_SECOND)
                 for job in [job for job in unfollowed.values() if self._is_time_to_follow(job)]:
                     followers.create_task(self._follow(unfollowed.pop(job.id)))
                 await asyncio.sleep(pause)
@@ -120,7 +132,8 @@ class Researchers:
         """Each follower holds a connection, so most jobs of a large run are read only once they are over."""
         if job.view.get("state", "queued") == "queued":
             return False
-        return job.is_over or self.unfinished <= _SMALL_RUN_JOBS or Random(job.id).random() < _FOLLOWED_SHARE
+        are_few = self._processes * self.unfinished <= _SMALL_RUN_JOBS
+        return job.is_over or are_few or Random(job.id).random() < _FOLLOWED_SHARE
 
     def _note(self, job: Job, sent: float, view: Json) -> None:
         ticking = {"at_risk_seconds": None}
@@ -139,7 +152,7 @@ class Researchers:
         followed, is_awaited = b"", not job.is_over or len(self.jobs) <= _SMALL_RUN_JOBS
         while True:
             sent = time.time()
-            wait = _FOLLOW_SECONDS if len(self.jobs) <= _SMALL_RUN_JOBS else _LARGE_RUN_FOLLOW_SECONDS
+            wait = _FOLLOW_SECONDS if self._run_size <= _SMALL_RUN_JOBS else _LARGE_RUN_FOLLOW_SECONDS
             part = await job.api.get(f"/v1/jobs/{job.id}/output", offset=len(followed), wait=wait)
             data = base64.b64decode(part["data"])
             if data or part["final"]:
@@ -169,7 +182,7 @@ class Researchers:
             raise WrongAnswer(f"it ended as {job.view['state']}: {job.view['reason']}")
         if (folder / "stdout").read_bytes() != followed:
             raise WrongAnswer("its output is not what a follower was shown")
-        if len(self.jobs) <= _MOST_FETCHED_BY_COMMAND:
+        if self._run_size <= _MOST_FETCHED_BY_COMMAND:
             code, _, error = await self._tidepool(job.api, "fetch", job.id, str(folder / "results"))
         else:
             code = bool(error := await asyncio.to_thread(self._fetch, job, folder / "results"))

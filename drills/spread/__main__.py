@@ -144,10 +144,11 @@ def merge(kit_folder: Path, folder: Path, notes: Path, faults: Path | None) -> N
     if missing := set(kit.homes().values()) - noted.keys():
         raise DrillError(f"{notes} has no notes of {min(missing)}. Copy every machine's there.")
     outside = msgspec.json.Decoder(Fault).decode_lines(faults.read_bytes()) if faults else []
-    merge_notes(kit, folder, noted, outside)
+    steps = read_steps(notes)
+    merge_notes(kit, folder, noted, outside, steps)
     events = read_record(folder)
     figures = figures_of(events)
-    phases = describe_phases(events, read_steps(notes), noted)
+    phases = describe_phases(events, steps, noted)
     parts = describe_classes(figures, noted), describe_windows(events), phases, describe_costs(noted)
     click.echo("\n\n".join([describe(events, figures), *map("\n".join, parts)]))
     sys.exit(1 if figures.problems else 0)

@@ -3,24 +3,28 @@
 import itertools
 import math
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 
 import msgspec
 from msgspec import structs
 
 from drills import trace
-from drills.history.testimony import Printed, Survey
+from drills.history.testimony import Printed, Stored, Survey
 from drills.record import RECORD_FILE, Begin, Crash, End, Event, Fault, Lent, Links, only, read_record
 from drills.spread.kit import Kit
 from drills.spread.notes import Crossed, Imposed, Note
+from drills.spread.steps import Step, What
 
 _SURVEYS_FILE = "witness-disks.jsonl"
 _SPOOLS_FILE = "witness-spools.jsonl"
+_STORED_FILE = "witness-stored.jsonl"
 _MERGED = (Fault, Lent, Links, Crash)
 
 
-def merge(kit: Kit, folder: Path, notes: dict[str, list[Note]], outside: list[Fault]) -> None:
+def merge(
+    kit: Kit, folder: Path, notes: dict[str, list[Note]], outside: list[Fault], steps: Iterable[Step] = ()
+) -> None:
     """`outside` has the faults that no player imposed. Merging again replaces the last merge."""
     own: list[Event] = [each for each in read_record(folder) if not isinstance(each, _MERGED)]
     (begin,), (end,) = only(Begin, own), only(End, own)
@@ -33,6 +37,8 @@ def merge(kit: Kit, folder: Path, notes: dict[str, list[Note]], outside: list[Fa
     (folder / RECORD_FILE).write_bytes(encoder.encode_lines(sorted(events, key=lambda event: event.at)))
     surveys = (note for note in everything if isinstance(note, Survey))
     (folder / _SURVEYS_FILE).write_bytes(encoder.encode_lines(surveys))
+    stored = (Stored(s.host, s.job, s.number, at=s.at) for s in steps if s.what is What.STORED)
+    (folder / _STORED_FILE).write_bytes(encoder.encode_lines(stored))
     (folder / _SPOOLS_FILE).write_bytes(encoder.encode_lines(_printed(everything)))
 
 

@@ -35,6 +35,7 @@ class What(StrEnum):
     CAPTURED = "captured"
     RECEIVING = "receiving"
     RECEIVED = "received"
+    STORED = "stored"  # a whole copy, verified and synced
     BROKE = "broke"  # a transfer, at either end
     SAVED = "saved"  # as its runner heard
     STOPPED = "stopped"
@@ -75,6 +76,12 @@ class _Diary:
         os.write(self._file, msgspec.json.encode(step) + b"\n")
 
     def note(self, each: events.Event | effects.Effect) -> None:
+        if (
+            isinstance(each, events.TransferEnded | events.Persisted)
+            and each.copy
+            and not each.copy.in_memory
+        ):
+            self.write(What.STORED, each.job, each.copy.checkpoint.number)
         match each:
             case effects.MakeCandidate(order=order):
                 origin = order.draft or order.record.saved

@@ -114,11 +114,13 @@ def test_two_machines_and_a_client_make_one_record_that_keeps_the_promises(scena
         f'machines = [{{ addresses = ["{ip}"], runs = ["north"] }}, {{ addresses = ["far"], runs = ["a"] }}]'
     )
     shares = [(kit, address, tmp_path / address) for address in (ip, "far")]
+    began = time.monotonic()
     assert step("prepare", scenario, layout, kit).wait() == 0
+    loading = time.monotonic() - began  # a player that begins after the fault has no dead hosts to read
     players = []
     try:
         assert [each.wait() for each in [step("enrol", *share) for share in shares]] == [0, 0]
-        start = f"--start={time.time() + 1}"
+        start = f"--start={time.time() + 1 + 3 * loading}"
         players = [step("play", *share, notes, start) for share in shares]
         assert step("client", kit, run, start).wait() == 0
     finally:

@@ -17,6 +17,7 @@ from drills.history.testimony import (
     ReadBack,
     Resumed,
     Signalled,
+    Stored,
     Survey,
 )
 from drills.record import (
@@ -199,6 +200,21 @@ def test_a_holder_that_took_over_may_be_named_only_by_an_earlier_read_that_came_
     slow = status(22.5, 2, epoch=2, holders=[{"host": "d1"}, {"host": "c1"}])
     changes = {"second save": first, "slow read": structs.replace(slow, sent=sent)}
     assert is_sound != any(saved.two_labs_hold_each_save(evidence(changes)))
+
+
+@pytest.mark.parametrize(
+    ("note", "epoch", "is_sound"),
+    [
+        (Stored("d1", "1", 2, at=21), 2, True),
+        (Stored("d1", "1", 2, at=21.8), 2, False),
+        (Stored("d1", "1", 1, at=21), 2, False),
+        (Stored("a1", "1", 2, at=21), 2, False),
+        (Stored("d1", "1", 2, at=21), 1, False),
+    ],
+)
+def test_a_save_that_is_seen_late_counts_the_hosts_that_had_stored_it_in_time(note, epoch, is_sound):
+    late = status(22, 2, epoch=epoch, holders=[{"host": "a1"}, {"host": "c1"}])
+    assert is_sound != any(saved.two_labs_hold_each_save(evidence({"second save": late, "note": note})))
 
 
 def test_a_takeover_does_not_excuse_holders_in_one_lab():
