@@ -5,10 +5,8 @@ After a failover there is news of every job, and only those with a capture in ha
 """
 
 from collections import OrderedDict
-from collections.abc import Iterable
 from math import inf
 
-from tidepool.model.fleet import HostState
 from tidepool.model.host_messages import InstanceReport, Phase
 from tidepool.model.job import JobState
 from tidepool.site.fleet import Host
@@ -18,7 +16,6 @@ from tidepool.site.placement.scoring import is_closing
 from tidepool.site.state import CampusState
 
 SOON_SECONDS = 30.0  # a job that is captured so often cannot wait for its next order
-STILL_TO_ONE_RUNNING = 4  # the others get some turns too, as their transfers hold links until then
 _AT_WORK = (
     RunPhase.RUNNING,
     RunPhase.GRACE,
@@ -70,25 +67,6 @@ class Backlog:
             self._jobs.pop(job, None)
             self._resting[job] = None
         return True
-
-    def in_turn(self, jobs: Iterable[Job]) -> list[Job]:
-        """Those that stand still go first: the nearest to starting, other restores (rule 13), new jobs."""
-        still, running = list[Job](), list[Job]()
-        for job in jobs:
-            (still if self.stands_still(job) else running).append(job)
-        still.sort(
-            key=lambda job: (not (job.run.candidate and job.run.candidate.asked_at), not job.is_restore)
-        )
-        order: list[Job] = []
-        for start in range(0, len(still), STILL_TO_ONE_RUNNING):
-            number = start // STILL_TO_ONE_RUNNING
-            order += running[number - 1 : number] if number else ()
-            order += still[start : start + STILL_TO_ONE_RUNNING]
-        return order + running[len(order) - len(still) :]
-
-    def stands_still(self, job: Job) -> bool:
-        runner = self._state.runner_of(job)
-        return runner is None or runner.state is not HostState.READY
 
     def pop(self) -> Job:
         return (self._jobs or self._resting).popitem(last=False)[0]
