@@ -38,8 +38,11 @@ class SharedPlacement:
             return None
         best, own = None, 0 if job.run.needs_all_its_memory else unused_memory(job.record, job.spec)
 
+        cores = -inf if self._may_share_cores(job) else job.record.needs.cores
+
         def consider(hosts: Iterator[Host]) -> None:
             nonlocal best, least
+            hosts = (host for host in hosts if cores <= host.room.free.cores)  # which is quick to tell
             able = (h for h in hosts if self._fits(job, h, own) and self._suits(job, h, holders, barred))
             for host in islice(able, tuning.draws):
                 if (loss := self._wait_for(host, job, holders) + self._cost(job, host, own)) < least:
