@@ -146,7 +146,7 @@ class SlotQueue:
         """It goes first, or another would take the slot and yet another job would be sent away."""
         self._waiters[job].is_owed = True
 
-    def offer_slots(self, reconcile: Callable[[Job], None], crossing: Iterable[Job]) -> None:
+    def offer_slots(self, reconcile: Callable[[Job], bool], crossing: Iterable[Job]) -> None:
         """To each in turn. One that cannot start yet may keep slots from those behind it.
 
         The jobs that are `crossing` an uplink or a lab's busy link may be better off with another slot.
@@ -178,7 +178,7 @@ class SlotQueue:
         )
 
     def _offer_only(
-        self, hosts: Collection[Host], reconcile: Callable[[Job], None], crossing: Iterable[Job]
+        self, hosts: Collection[Host], reconcile: Callable[[Job], bool], crossing: Iterable[Job]
     ) -> None:
         """To the jobs that they could take now. What is kept for the others stays as it is."""
         ranked = self._ranked() if hosts else []
@@ -187,13 +187,13 @@ class SlotQueue:
             if any(job.has_slot_on(host) for host in hosts):
                 reconcile(job)
 
-    def _offer(self, jobs: Iterable[Job], reconcile: Callable[[Job], None]) -> None:
+    def _offer(self, jobs: Iterable[Job], reconcile: Callable[[Job], bool]) -> None:
         state = self._state
         for job in jobs:
             if not any(lab.free for lab in state.fleet.labs.values()):
                 break
-            reconcile(job)
-            waiter = self._waiters.get(job) or self._movers.get(job)
+            was_offered = reconcile(job)  # a mover may otherwise wait long, and is to keep nothing meanwhile
+            waiter = self._waiters.get(job) or (self._movers.get(job) if was_offered else None)
             if waiter and waiter.claims_slot and (job.is_restore or job in self.misfits):
                 self.reservations.keep(job, state.clock.now - waiter.since, waiter.open_past)
 
