@@ -10,11 +10,12 @@ also ends with its controller's generation.
 
 from dataclasses import dataclass, field
 from functools import partial
+from itertools import chain
 
 from msgspec.structs import replace
 
 from tidepool.model.host_messages import ANY_RATE, Abort, Prepare, Transfer, TransferFailed, TransferFault
-from tidepool.model.ids import CampusName
+from tidepool.model.ids import CampusName, JobId
 from tidepool.policy.bandwidth import Flow, Priority
 from tidepool.policy.links import Link
 from tidepool.site.fleet import Host
@@ -34,6 +35,7 @@ class RemoteBookings:
     def __init__(self, state: CampusState) -> None:
         self._state = state
         self._bookings: dict[str, _Booking] = {}  # by a transfer's id, or for inputs by the job's
+        self._unanswered: dict[JobId, list[tuple[_Booking, Transfer, Host, int]]] = {}
         self._unclaimed: dict[tuple[Host, Abort], float] = {}  # until when each may go on without a booking
 
     def expect(self, host: Host, transfer: Abort) -> None:
@@ -41,7 +43,7 @@ class RemoteBookings:
         self._unclaimed[host, transfer] = self._state.clock.now + self._state.tuning.lease_seconds
 
     def admit(self, order: Transfer, host: Host, sender: CampusName | None) -> None:
-        """Pass the order on to that end, at the rate that there is room for."""
+        """`answer` then passes the order on to that end, at the rate that there is room for."""
         state, priority = self._state, Priority(min(order.priority, Priority.SPARE))
         lapses_at = state.clock.now + state.tuning.lease_seconds
         if booking := self._bookings.get(order.id):
@@ -56,8 +58,20 @@ class RemoteBookings:
             booking.flow = flow = Flow(links, order.size, priority, state.clock.now - order.age, changed)
             flow.ceiling, flow.bypasses_vault, flow.is_small = float(_wanted(order)), True, False
             state.links.request(flow)
-        before = booking.flow.told
-        state.links.grant()
+        self._unanswered.setdefault(order.job, []).append((booking, order, host, booking.flow.told))
+
+    def answer(self, job: JobId | None = None) -> None:
+        """Settles the links once for all that have been admitted, if any was, or any of that job."""
+        if self._unanswered and (job is None or job in self._unanswered):
+            self._state.links.grant()
+            unanswered, self._unanswered = self._unanswered, {}
+            for booking, order, host, before in chain.from_iterable(unanswered.values()):
+                if self._bookings.get(order.id) is booking:
+                    self._pass_on(booking, order, host, before)
+
+    def _pass_on(self, booking: _Booking, order: Transfer, host: Host, before: int) -> None:
+        """`before` is the rate that it had been told."""
+        state = self._state
         if not booking.flow.rate:
             self.dismiss(order.id)
             state.forward(host, TransferFailed(order.job, order.id, TransferFault.BUSY))
