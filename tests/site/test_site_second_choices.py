@@ -8,11 +8,14 @@ from msgspec.structs import replace
 from drills.chaos.duties import Duties
 from drills.chaos.layout import MIB, Desktop, grid
 from drills.chaos.machine import Machine
+from drills.chaos.peers import Peers, sleep
 from drills.chaos.users import Users
 from drills.chaos.verdict import Broken
 from tests.chaos.scripted import LONG, Pool
 from tidepool.model.fleet import CampusPlan, LabPlan
+from tidepool.model.host_messages import TransferFault
 from tidepool.model.spec import Bundle, Origin
+from tidepool.site.copies.holders import Holders
 from tidepool.site.job import Job
 from tidepool.site.links.transfers import Transfers
 
@@ -154,3 +157,22 @@ def test_a_slot_that_is_kept_for_a_resumed_job_is_shown_to_other_campuses():
     campus._reconciler.queue.reservations.keep(resumed, 0.0, 0.0)
     [kept] = [host for host in campus.state.fleet.hosts.values() if host.reservations]
     assert resumed.is_restore and kept.info.room.slots == 1
+
+
+def test_a_save_goes_back_to_a_sound_holder_when_a_better_one_gets_no_copy(monkeypatch):
+    pool = Pool(grid("north", 4, 2))
+    job = pool.saved_job(checkpoint_every=5)
+    holders, receive, offered = pool.holders(job), Peers._receive, []
+
+    async def stall(peers, session):
+        while session.agent.machine not in holders and session.is_current:
+            offered.append(session)
+            await sleep(1.0)
+        return await receive(peers, session) if session.is_current else TransferFault.BROKEN
+
+    monkeypatch.setattr(Peers, "_receive", stall)
+    monkeypatch.setattr(Holders, "_lacks_free_slot", lambda _, job, kept: True)
+    pool.until(lambda: offered)
+    for _ in range(5):
+        pool.until_saved(job, 20)
+    assert set(pool.holders(job)) == set(holders)
