@@ -42,9 +42,8 @@ class BusyServers(Servers):
 
     def _drain_campus(self, name: str, now: float) -> None:
         if now >= self._free_at[name]:  # or the end of its turn stirs it
-            began = time.thread_time()
-            stop = began + TURN_SECONDS / self._slowdown
-            mail = self.campuses[name].drain(now, now, lambda: time.thread_time() > stop)
+            began, stop = time.thread_time(), time.monotonic() + TURN_SECONDS / self._slowdown
+            mail = self.campuses[name].drain(now, now, lambda: time.monotonic() > stop)
             self._charge(name, time.thread_time() - began + FRAME_SECONDS * len(mail.to_hosts))
             self.longest_turn = max(self.longest_turn, self._free_at[name] - now)
             self._clock.at(self._free_at[name], self._send, name, mail)
