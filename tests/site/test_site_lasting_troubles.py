@@ -17,6 +17,7 @@ def test_a_campus_lifts_the_limit_that_its_last_controller_put_on_a_transfer():
     source, target = south.state.named(("north-a1", "south-a1"))
     order = Transfer("1", "t", Checkpoint(1, 1, "root"), source.peer, target.peer, 100 * MIB, 8192)
     south._remote.admit(structs.replace(order, wanted_rate=MIB), target, "north")
+    south._remote.answer()
     assert [each.report.allowed for each in south.state.to_broker] == [ANY_RATE]
 
 
