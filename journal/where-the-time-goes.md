@@ -11,6 +11,12 @@
 
 The smallest cluster for that is set by memory: 33 agents to a machine of four cores and 16 GB. A rehearsal of 118 hosts at the same density comes first.
 
+Two runs left these open, for a third. Its scripts are first tried on 13 small machines.
+
+5. Does a reclaim or a reboot still lose or repeat work at this size, after the fixes that followed the second run?
+6. Do the changes that helped a simulated controller help a real one, and does the run reach its end?
+7. Are all answers right when the storm, the power-off and the stampede run under snapshots, with 325 to 427 hosts? One machine of 32 idle cores will do.
+
 ## How it is measured
 
 `twenty-thousand-day`, real, with seed 307956: 20,000 unchanged jobs of 14 to 17 minutes, 2,000 brief ones at 390 s, and 3,001 agents of eight slots. [`drills.spread`](../drills/README.md#on-many-machines) ran them on 120 VMs with 474 cores, of which the hosts had 440.

@@ -4,7 +4,7 @@ from msgspec.structs import replace
 
 from drills.chaos.layout import grid
 from tests.chaos.scripted import LONG, Pool
-from tidepool.site import backlog
+from tidepool.site import agenda
 
 MIB = 1 << 20
 
@@ -19,15 +19,24 @@ def test_when_every_checkpoint_falls_due_at_once_all_are_saved_and_no_host_is_do
 
 
 def test_a_busy_controller_looks_first_at_jobs_that_stand_still_and_now_and_then_at_the_others():
-    class Backlog(backlog.Backlog):
-        def stands_still(self, job):
-            return job.kind != "running"
+    class Job:
+        def __init__(self, kind):
+            self.kind, self.is_restore = kind, kind != "new"
+            candidate = SimpleNamespace(asked_at=1.0) if kind == "prepared" else None
+            self.run = SimpleNamespace(candidate=candidate, leaves_for=None)
+            self.pace = SimpleNamespace(draft_interval=0.0, interval=2.0 if kind == "eager" else 600.0)
 
-    def jobs(kind, count):
-        candidate = SimpleNamespace(asked_at=1.0) if kind == "prepared" else None
-        job = SimpleNamespace(kind=kind, is_restore=kind != "new", run=SimpleNamespace(candidate=candidate))
-        return [job] * count
+    class Agenda(agenda.Agenda):
+        def _stands_still(self, job):
+            return job.kind in ("new", "lost", "prepared")
 
-    mixed = jobs("running", 3) + jobs("new", 2) + jobs("lost", 3) + jobs("prepared", 1)
-    order = [job.kind for job in Backlog(None, None).in_turn(mixed)]
-    assert order == ["prepared", *["lost"] * 3, "running", "new", "new", "running", "running"]
+        def _holds_links(self, job):
+            return job.kind == "sending"
+
+    waiting = Agenda(SimpleNamespace(clock=SimpleNamespace(now=0.0)), None)
+    jobs = [*map(Job, ["running", "eager", "sending", "new", "new", "lost", "lost", "lost", "prepared"])]
+    for job in jobs * 2:
+        waiting.file(job)
+    order = [waiting.pop().kind for _ in jobs]
+    assert order == ["prepared", *["lost"] * 3, "sending", "new", "eager", "new", "running"]
+    assert not waiting

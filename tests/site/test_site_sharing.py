@@ -8,13 +8,16 @@ from drills.chaos.program import Program
 from tests.chaos.scripted import LONG, Pool
 from tidepool.broker.core.schema import Account
 from tidepool.model.views import ReleaseRequest
+from tidepool.policy.bandwidth import Priority
+from tidepool.site.links.transfers import Transfers
+from tidepool.site.placement.holders import HolderPlacement
 
 GIB = 1024 * MIB
 SMALL = replace(LONG, uses=(64 * MIB, 64 * MIB))
 
 
-def full_pool(program=SMALL, memory=GIB, slots=1, jobs_a_core=2, **options):
-    """Each of four hosts lends 2 GiB and runs one job. The last job's host is then lost."""
+def full_pool(program=SMALL, memory=GIB, slots=1, jobs_a_core=2, hosts=4, **options):
+    """Each host lends 2 GiB and runs one job. The last job's host is then lost."""
     desktops = tuple(
         Desktop(
             f"h{n}",
@@ -25,7 +28,7 @@ def full_pool(program=SMALL, memory=GIB, slots=1, jobs_a_core=2, **options):
             slot_memory=2 * GIB // slots,
             jobs_a_core=jobs_a_core,
         )
-        for n in range(4)
+        for n in range(hosts)
     )
     pool = Pool(desktops, imitates_snapshots=True)
     *others, job = (pool.saved_job(program, memory=memory, **options) for _ in desktops)
@@ -146,3 +149,23 @@ def test_a_job_that_saves_itself_counts_on_no_memory_that_is_promised():
     pool, job, *_ = full_pool(memory=2 * GIB, slots=2, checkpoint="exit")
     pool.run(60)
     assert pool.status(job).reason_code == "restore_waits_for_slot"
+
+
+def test_the_copy_of_a_job_that_only_leaves_shared_cores_yields_to_restores(monkeypatch):
+    pool, job, others, _ = full_pool(hosts=5)
+    neighbour_of(pool, job, others)
+    ship, priorities = Transfers.ship, set()
+
+    def note(transfers, shipped, shipping, sources, target):
+        if shipped.is_prepared_on(target):
+            priorities.add(shipping.priority)
+        return ship(transfers, shipped, shipping, sources, target)
+
+    monkeypatch.setattr(Transfers, "ship", note)
+    monkeypatch.setattr(HolderPlacement, "holder_with_slot", lambda *_: None)
+    pool.run(20)
+    free = next(each for each in others if pool.runner(each) not in (pool.runner(job), *pool.holders(job)))
+    target = pool.runner(free)
+    pool.call(lambda core: core.control.cancel("ada", free))
+    pool.until(lambda: pool.runner(job) is target, 60)
+    assert priorities == {Priority.REPAIR}

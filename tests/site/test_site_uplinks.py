@@ -103,5 +103,6 @@ def test_a_far_target_hears_that_a_source_is_back_at_the_rate_that_it_had_allowe
         step(brief)
         said += both.cores["north"].drain(both.now, both.now).to_broker
     both.cores["south"].from_broker([each for each in said if isinstance(each, Tell)], STAMP, both.now)
+    both.cores["south"].drain(both.now, both.now)
     assert allowed > 0
     assert south.fleet.uplink.inward.granted == half.rate + allowed

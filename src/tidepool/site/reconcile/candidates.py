@@ -375,7 +375,9 @@ class Candidates:
 
     def _ship(self, job: Job, candidate: Candidate, holders: list[Host]) -> bool:
         assert candidate.origin is not None
-        shipping = Shipping(candidate.origin, job.size, self._state.clock.now, Priority.RESTORE)
+        # Hundreds leave shared hosts when a lab returns. They run meanwhile, unlike a later restore.
+        priority = Priority.REPAIR if job.run.seeks_cores else Priority.RESTORE
+        shipping = Shipping(candidate.origin, job.size, self._state.clock.now, priority)
         return self._transfers.ship(job, shipping, holders, candidate.host)
 
     def _may_overlap(self, job: Job, candidate: Candidate, holders: list[Host]) -> bool:
