@@ -270,6 +270,22 @@ def test_a_restore_that_is_crossing_an_uplink_takes_a_slot_at_home_before_a_new_
     pool.until(lambda: pool.status(backlog).counts["queued"] == queued - 1, 30)  # the slot that it gave up
 
 
+def test_so_does_a_small_one_whose_copy_the_other_campus_keeps_refusing(monkeypatch):
+    pool = Pool((*grid("north", 4, 1), *SOUTH), replica_share=0.0)
+    lost, ended, *_ = start_on_north(pool, *[LONG] * 4, checkpoint_every=60.0)
+
+    def refuse(self, order, host, sender):
+        self._state.forward(host, TransferFailed(order.job, order.id, TransferFault.BUSY))
+
+    monkeypatch.setattr(RemoteBookings, "admit", refuse)
+    pool.runner(lost).power_off()
+    pool.until(lambda: "south" in pool.status(lost).reason, 400)
+    pool.run(15)
+    cancel(pool, ended)
+    pool.until_state(lost, "running", 10)
+    assert pool.status(lost).campus == "north"
+
+
 def test_a_first_copy_that_takes_longer_than_the_interval_still_arrives():
     pool = Pool((*NORTH, *SOUTH), plans(MIB), longest_interval_seconds=20.0)
     [job] = start_on_north(pool, replace(LONG, size=16 * MIB, delta_size=1000), checkpoint_every=None)

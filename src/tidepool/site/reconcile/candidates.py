@@ -300,9 +300,8 @@ class Candidates:
         is_crossing = campus is not None and job.id in campus.expects and job.run.phase is RunPhase.PREPARING
         if not is_crossing or state.health.last_failure(job) or not any(h.local for h in holders):
             return None
-        has_slot = self._transfers.is_far_off(job, far, job.size) and any(
-            lab.free for lab in state.fleet.home_labs
-        )
+        is_slow = self._transfers.is_far_off(job, far, job.size) or self._transfers.is_held_up(job, far)
+        has_slot = is_slow and any(lab.free for lab in state.fleet.home_labs)
         return self._pick(job, holders, 0.0, lambda host: not host.local) if has_slot else None
 
     def queued(self) -> list[Job]:
