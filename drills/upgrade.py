@@ -260,7 +260,7 @@ class Drill:
     def _check_array(self, array: str) -> None:
         self.old("wait", array)
         self.old("fetch", array, folder := self._folder / "answers" / array)
-        if any((folder / str(task) / "out").read_text() != f"{task}\n" for task in range(QUEUED_TASKS)):
+        if any((folder / f"{array}.{task}/out").read_text() != f"{task}\n" for task in range(QUEUED_TASKS)):
             raise WrongAnswer(f"a task of array {array} has a wrong result")
 
     def _check_the_end(self, long_jobs: list[str]) -> None:
