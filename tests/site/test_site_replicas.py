@@ -6,6 +6,7 @@ import pytest
 from msgspec.structs import force_setattr, replace
 
 from drills.chaos.layout import MIB, grid
+from drills.chaos.machine import Machine
 from tests.chaos.scripted import LONG, Pool
 from tidepool.model.fleet import CampusPlan
 from tidepool.model.host_messages import TransferFailed, TransferFault
@@ -270,7 +271,8 @@ def test_a_restore_that_is_crossing_an_uplink_takes_a_slot_at_home_before_a_new_
     pool.until(lambda: pool.status(backlog).counts["queued"] == queued - 1, 30)  # the slot that it gave up
 
 
-def test_so_does_a_small_one_whose_copy_the_other_campus_keeps_refusing(monkeypatch):
+@pytest.mark.parametrize("leave", [Machine.power_off, lambda machine: machine.lend(False)])
+def test_so_does_a_small_one_whose_copy_the_other_campus_keeps_refusing(monkeypatch, leave):
     pool = Pool((*grid("north", 4, 1), *SOUTH), replica_share=0.0)
     lost, ended, *_ = start_on_north(pool, *[LONG] * 4, checkpoint_every=60.0)
 
@@ -278,7 +280,7 @@ def test_so_does_a_small_one_whose_copy_the_other_campus_keeps_refusing(monkeypa
         self._state.forward(host, TransferFailed(order.job, order.id, TransferFault.BUSY))
 
     monkeypatch.setattr(RemoteBookings, "admit", refuse)
-    pool.runner(lost).power_off()
+    leave(pool.runner(lost))
     pool.until(lambda: "south" in pool.status(lost).reason, 400)
     pool.run(15)
     cancel(pool, ended)

@@ -298,11 +298,14 @@ class Candidates:
         """A slot that has come free here, while a restore's copy has yet long to go across an uplink."""
         state, campus = self._state, self._state.fleet.other_campuses.get(far.lab.campus)
         is_crossing = campus is not None and job.id in campus.expects and job.run.phase is RunPhase.PREPARING
-        if not is_crossing or state.health.last_failure(job) or not any(h.local for h in holders):
+        if not is_crossing or not any(h.local for h in holders):
             return None
+        if (last := state.health.last_failure(job)) and last.outcome.cause is not Cause.LOST:
+            return None  # it went there to be tried elsewhere, which a reclaim is no reason for
         is_slow = self._transfers.is_far_off(job, far, job.size) or self._transfers.is_held_up(job, far)
         has_slot = is_slow and any(lab.free for lab in state.fleet.home_labs)
-        return self._pick(job, holders, 0.0, lambda host: not host.local) if has_slot else None
+        failed = state.health.failed_on(job)
+        return self._pick(job, holders, 0.0, lambda h: not h.local or h in failed) if has_slot else None
 
     def queued(self) -> list[Job]:
         """Some of the restores whose copies would come far sooner to a lab that has a free slot."""
