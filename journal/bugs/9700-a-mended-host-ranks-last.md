@@ -15,3 +15,4 @@ State: fixed. It cost time, and no answer.
 | **A fixed extra weight** | Kept. A host that stays broken gets three more tries at most. One that has failed the job far oftener is still tried late. |
 
 **The same held for restores.** In seed 110000699 three hosts could not restore a job, and the one that could had twice gone down under it. A failed restore now has the same weight, and that seed's job is through at 230 s.
+In seed 110005732 only one lab suited a job. Full disks had refused it there five times, so its fourth failed start closed the lab for 256 s. A job now shuns the only lab that suits it for a minute at most.

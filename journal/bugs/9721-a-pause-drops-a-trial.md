@@ -2,7 +2,7 @@
 
 State: fixed. It cost time, and no answer.
 
-**Found by** following every job that repeated over 25 minutes, on the teaching week's twin with seed 99101. Five minutes after the nightly reboot, one host paused for 40 s. Seven or more of its jobs went back by 26 minutes to 2.5 hours.
+**Found by** following every job that repeated over 25 minutes, on the teaching week's twin with seed 99101. After each of two nightly reboots a host paused for 40 s, and twelve jobs in all went back by 26 minutes to 3 hours. That was 0.08 points of those 55 hours.
 
 **Cause.** They had resumed from their parked captures, on trial, and their saves were still queued with everyone else's. A silent runner is awaited, while a trial runs beside it. A silent trial with no draft in reach was dropped as soon as it was missed, and with it went the only copy of all its work since the last save.
 

@@ -85,6 +85,11 @@ def test_all_goes_at_a_deadline(stage, seconds):
     assert host.wait(1) == "Remove"
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="9724: it goes with the job's memory")
+def test_a_last_capture_that_no_peer_has_by_the_deadline_is_kept_on_the_disk():
+    assert "PersistCopy" in captured().wait(RECLAIM_SECONDS)
+
+
 @pytest.mark.parametrize("wish", [events.Lending(False, saves=False), events.Lending(False, serving=False)])
 def test_an_owner_may_have_jobs_killed(wish):
     assert Script().run().tell(wish) == "Remove"

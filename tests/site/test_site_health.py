@@ -277,6 +277,17 @@ def test_a_job_that_cannot_start_soon_tries_a_host_that_has_been_mended():
     pool.until_state(job, "failed", 240)
 
 
+def test_the_only_lab_that_suits_a_job_is_not_shunned_for_minutes():
+    pool = Pool(lab("north-a", 3))
+    for machine in pool.machines.values():
+        machine.disk.is_full = True
+    job = pool.submit(Program(starts=False))
+    pool.until(lambda: len(pool.oracle.runs) >= 9, 500)
+    for machine in pool.machines.values():
+        machine.disk.is_full = False
+    pool.until_state(job, "failed", 200)
+
+
 def test_a_job_that_cannot_start_uses_its_retries_without_ever_longer_waits():
     pool = Pool(lab("north-a", 2))
     pool.until_state(pool.submit(Program(starts=False), retries=10), "failed", 120)

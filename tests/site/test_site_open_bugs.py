@@ -106,3 +106,23 @@ def test_jobs_of_eight_cores_have_their_share_once_all_that_ran_before_them_have
     pool.until(lambda: not any(pool.oracle.records[job].runner for job in earlier))
     pool.run(5)
     assert sum(each.user == "bob" for each in pool.oracle.records.values() if each.runner) >= 7
+
+
+@open_bug("bug 9722: nothing has left its host before its first save")
+def test_a_job_that_loses_its_host_in_its_first_seconds_does_not_start_over():
+    pool = Pool(imitates_snapshots=True)
+    job = pool.submit(checkpoint_every=None)
+    pool.run(15)
+    pool.runner(job).power_off()
+    pool.until(lambda: len(pool.starts(job)) == 2)
+    assert pool.starts(job)[1].began_with
+
+
+@open_bug("bug 9723: only the brokers take results")
+def test_a_job_that_ends_on_a_cut_off_campus_loses_at_most_a_twentieth_of_the_hour():
+    pool = Pool(grid("north", 4, 1))
+    job = pool.saved_job()
+    pool.cut([*pool.machines, *pool.controllers])
+    pool.jobs_linger = False
+    pool.until(lambda: pool.starts(job)[0].fate)
+    pool.until_state(job, "succeeded", 180)

@@ -296,7 +296,7 @@ class Health:
         known.first_at = min(known.first_at, self._clock.now)
         known.exits += kind is Kind.EXIT
         known.recent_exits += kind is Kind.EXIT
-        self._count(known, host, MILD_BACKOFF_SECONDS if own_save or outcome.cause is Cause.NO_ROOM else inf)
+        self._count(job, host, MILD_BACKOFF_SECONDS if own_save or outcome.cause is Cause.NO_ROOM else inf)
         if kind in (Kind.SET_UP, Kind.START, Kind.EXIT) and not own_save:
             self._hosts.setdefault(host, _HostHealth()).accused[job.id] = failure
             if kind is not Kind.SET_UP:
@@ -548,13 +548,17 @@ class Health:
         labs = {each.host.lab for each in failures} - started
         return {lab for lab in labs if self._jobs[job.id].counts[lab] >= REPEATED}
 
-    def _count(self, known: _JobHealth, host: Host, most_seconds: float = inf) -> None:
+    def _count(self, job: Job, host: Host, most_seconds: float = inf) -> None:
         """The job backs off from the host at once, and from the lab once failures there are a pattern."""
-        first, longest = self._tuning.backoff_seconds, min(most_seconds, self._tuning.longest_backoff_seconds)
+        known, tuning = self._of(job), self._tuning
+        first, longest = tuning.backoff_seconds, min(most_seconds, tuning.longest_backoff_seconds)
         on_host = known.counts[host] = known.counts.get(host, 0) + 1
         in_lab = known.counts[host.lab] = known.counts.get(host.lab, 0) + 1
         known.until[host] = self._clock.now + doubled(first, on_host, longest)
         if in_lab >= REPEATED:
+            eligible = self._eligible(job, away_since=self._clock.now - tuning.overnight_seconds)
+            if all(each.lab is host.lab for each in eligible):
+                longest = min(longest, MILD_BACKOFF_SECONDS)  # it has nowhere else to go
             tried = sum(isinstance(each, Host) and each.lab is host.lab for each in known.counts)
             times = min(in_lab, REPEATED * tried)  # or one host would close its lab for ever longer
             known.until[host.lab] = self._clock.now + doubled(first, times, longest)
@@ -567,7 +571,7 @@ class Health:
                 known.failures[host] = Failure(
                     job.record.user, host, "", Kind.SET_UP, outcome, -inf, 0, 0, False
                 )
-                self._count(known, host)
+                self._count(job, host)
 
     def _recorded(self, job: Job, kind: Kind | None) -> list[Host]:
         """A host for each failure of that kind in the ledger, which outlasts controllers and moves."""

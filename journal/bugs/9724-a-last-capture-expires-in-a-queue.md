@@ -1,0 +1,12 @@
+# 9724: a reclaimed job's last capture expires while it waits for a link
+
+State: open. It costs time, and no answer.
+
+**Found by** following every job that repeated over 25 minutes, on the teaching week's twin with seed 99101. In 55 hours, 26 did so after a class. For 20 of them the reclaimed host had given up the capture, at its deadline of 20 minutes. All work that was repeated after classes came to about 0.2 points.
+
+**Cause.** A class sends some 45 last captures through one lab's link, and the smallest go first. When several labs are taken at once, the largest get nothing for 20 minutes. The job's draft is often in the memory of another reclaimed host, which has given it up too. So the job goes back to its save, by up to 4.8 hours.
+
+| Option | Verdict |
+|---|---|
+| Write the capture to the host's disk at the deadline | Not built. It writes gigabytes while the owner works, and a delta needs its base there too. |
+| Send those with most at stake first | Not built. [The order by age](../saving-at-a-reclaim.md#what-a-reclaimed-host-does-for-others) could not be told from noise. |
