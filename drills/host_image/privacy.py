@@ -28,6 +28,7 @@ end, sleeps = time.time() + 15, os.fork() and os.fork()
 while time.time() < end and not look():
     sleeps and time.sleep(0.0005)
 """
+RACES = 20
 PREEMPTION = Path("/sys/kernel/debug/sched/preempt")
 
 
@@ -56,8 +57,9 @@ def main(pid: str, word: str) -> None:
     assert ways_to_see(DAEMON, pid, word) == set(LOOKS)
     print(f"Another user sees a colleague's arguments in {len(LOOKS)} ways, and the job's in none.")
     assert not wins_a_race(pid, "voluntary")
-    end = "won" if wins_a_race(pid, "full") else "lost"
-    print(f"A race is lost under preempt=voluntary, and {end} under full.")
+    tries = [wins_a_race(pid, "full") for _ in range(RACES)]
+    assert all(tries), f"Bug 116 may be fixed, so close it: {tries}"
+    print(f"A race is lost under preempt=voluntary. Under full, all {RACES} are won, as bug 116 says.")
 
 
 if __name__ == "__main__":
