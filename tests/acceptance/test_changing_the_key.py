@@ -118,10 +118,11 @@ def test_a_new_key_shuts_out_a_thief_and_loses_no_job(up, tidepool):
     join_token = world.run("token", "host", "--campus", "campus1", "--lab", "lab1").stdout.strip()
     world.run("brokers", "--wait")
     backup = steal_backup(world, brokers[1])
-    assert ways_in(world, backup) == {
+    every_way = {
         *("admin", "the broker", "the broker's renewal", "etcd"),
         *(f"a host at {node.name}" for node in world.pool.nodes if node.name != off),
     }
+    world.until(lambda: ways_in(world, backup) == every_way)
     open_line = dial(site.address, as_a_thief(world, backup.key, backup.certificate))
     assert status_on(open_line, "/") == 404
     assert "Stop it first" in world.run("broker", "rekey", world.node(brokers[0]), check=False).stderr
@@ -139,12 +140,8 @@ def test_a_new_key_shuts_out_a_thief_and_loses_no_job(up, tidepool):
         assert status_on(open_line, "/") is None
     stamp = Signer(backup.pool_keys.secret).stamp(10**6, "forged")
     headers = {"Authorization": "Bearer none", STAMP_HEADER: f"{stamp.sequence}/{stamp.term}/{stamp.mac}/0"}
-    assert (
-        status_of(
-            Folder.load(world.node(brokers[0])).address, unverified_context(), "/v1/users", None, headers
-        )
-        == 401
-    )
+    ask = Folder.load(world.node(brokers[0])).address, unverified_context(), "/v1/users", None, headers
+    world.until(lambda: status_of(*ask) == 401)  # and the pool has not halted
     assert "get a current client file" in tidepool("hosts", config=ada, check=False).stderr
     ca = ClientConfig.load(world.pool.client_file).ca
     with (

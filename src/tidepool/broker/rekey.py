@@ -71,7 +71,8 @@ def install(broker: Folder, later: PoolKeys) -> None:
         return
     keys = carried_over(own, later)
     key, certificate = new_credentials(keys, broker.identity, broker.address)
-    admin = {"brokers": broker.admin_addresses, "token": keys.admin_token, "ca": keys.authority}
+    brokers = tuple(dict.fromkeys((*broker.admin_addresses, *read_roster(broker).brokers.values())))
+    admin = {"brokers": brokers, "token": keys.admin_token, "ca": keys.authority}
     layout.change_together(
         {
             layout.pool_keys: encode_checked(keys),

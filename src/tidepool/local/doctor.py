@@ -242,7 +242,7 @@ async def _dial(folder: Folder, role: Role, address: Address) -> Finding:
     if error is None:
         return Finding(subject, True, f"{address} answers.")
     if isinstance(error, ssl.SSLError):
-        problem = f"is not a {subject.lower()} of this pool. See what else listens there."
+        problem = f"is not a {subject.lower()} of this pool, or has another key. See what listens there."
     elif isinstance(error, ConnectionRefusedError):
         problem = f"refuses connections. Start it there: tidepool {role} run DIR"
     else:

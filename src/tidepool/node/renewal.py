@@ -46,7 +46,8 @@ LOOK_SECONDS = 3600.0
 FOLLOW_SECONDS = 1.0
 FIRST_RETRY_SECONDS = 1.0
 LAST_RETRY_SECONDS = 300.0
-FIRST_PAUSE_SECONDS, PAUSE_GROWTH, LAST_PAUSE_SECONDS = 0.3, 1.2, 10.0  # between looks for a new authority
+# Between looks for a new authority. Hosts are many, but their controller will soon take them for lost.
+FIRST_PAUSE_SECONDS, PAUSE_GROWTH, LAST_PAUSE_SECONDS = 0.3, 1.2, {Role.SITE: 1.0, Role.HOST: 4.0}
 _ANSWER_SECONDS = 10.0
 _MAX_ANSWER_BYTES = 1 << 20
 
@@ -128,7 +129,7 @@ class NodeTls:
             except (TidepoolError, OSError, ValueError) as error:
                 if complaint != (complaint := str(error)):
                     log.warning("A server was not verified. If the pool's key has changed: %s", error)
-                pause = min(pause * PAUSE_GROWTH, LAST_PAUSE_SECONDS)
+                pause = min(pause * PAUSE_GROWTH, LAST_PAUSE_SECONDS[self._folder.identity.role])
             else:
                 pause = FIRST_PAUSE_SECONDS
             self._met_stranger.clear()
