@@ -21,6 +21,7 @@ SITES = [f"{campus}-site" for campus in CAMPUSES]
 HOSTS = [f"{lab}-host1" for labs in LABS.values() for lab in labs]
 NEEDS_RECOVERY = "No controller knows of them all"
 MAY_HAVE_JOINED = "a host that has joined since may have a later save"
+MAY_HAVE_SAVED = "a host that has been off since may have a later save"
 
 
 @dataclass(frozen=True)
@@ -196,10 +197,11 @@ def restore(
         )
         if needs_recovery := NEEDS_RECOVERY in health["state"]:
             pool.step("broker", "recover", folder)
-        if needs_recovery or is_too_old:  # in both cases the manual has users release their jobs
+        if needs_recovery or is_too_old or twice:  # the manual then has users release their jobs
             pool.wait_for_brokers()
+            excuse = MAY_HAVE_SAVED if twice else MAY_HAVE_JOINED
             for job in json.loads(pool.step("status", "--state", "held", "--json")):
-                if needs_recovery or MAY_HAVE_JOINED in job["reason"]:  # any other hold is judged at the end
+                if needs_recovery or excuse in job["reason"]:  # any other hold is judged at the end
                     pool.step("release", job["id"])
             pool.insist(pool.backlog.release)
         pool.wait_for_brokers()
