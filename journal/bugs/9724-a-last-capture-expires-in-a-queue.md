@@ -8,5 +8,6 @@ State: open. It costs time, and no answer.
 
 | Option | Verdict |
 |---|---|
+| A deadline of an hour | One run of that seed's worst eight hours: 19 of 685 jobs repeated work after a class, against 60 of 679, and 15.5 hours against 33.4. They stood still for 5 hours more. That is 0.02 points of a week, for which an owner's machine would be in use three times as long. Not kept. |
 | Write the capture to the host's disk at the deadline | Not built. It writes gigabytes while the owner works, and a delta needs its base there too. |
 | Send those with most at stake first | Not built. [The order by age](../saving-at-a-reclaim.md#what-a-reclaimed-host-does-for-others) could not be told from noise. |
