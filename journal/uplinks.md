@@ -157,3 +157,23 @@ So under such reading a third of the saves across a full uplink give way. The pr
 At cfcf2fd4, seed 721030 passed with no link over 90%, but its checker made only half as many reads as before. `promises-power-off`, with 70% as many, took beacon to 94%.
 
 **Left.** No more than three tenths are booked, so that readers cannot stop saves. Forwarded bytes of over a third to a half of a budget can still pass it. They are users' own traffic.
+
+## Filling two brokers at once
+
+`restore-0.4.0` failed on a crowded machine: after 240 s, two new brokers' vaults still lacked 6 MB of 86. Each grew by 0.35 MB/s, and their source by 0.2. The source's uplink was full, since it sent everything twice, while the link between the new ones was idle.
+They had compared their vaults once, when both were empty. That is the state after every restore, and until it ends the pool's files are on one disk.
+
+**A broker that is being filled now passes on what it receives,** to the brokers that are not among its sources. The source already sent in a different order to each, and asks again before a large blob.
+What is passed on is no debt: the source still answers for it, so nothing changes in when a vault counts as level.
+
+The first measurement gave 11 s, which the link cannot do. The source learnt a new broker's campus only when it next asked for its shares, up to 5 s later, and paced nothing for it until then. **It now asks at once, and large blobs wait for the answer.**
+The one run of the old code, at 83 s, must have had some such seconds too.
+
+Forty inputs of 1 MiB, three campuses at 16 Mbit/s, from the first `join` until `brokers --wait` returned. Real processes, alternately, on a busy machine:
+
+| | Seconds |
+|---|---|
+| Paced from the first byte | 140, 135, 137 |
+| And passed on | 95, 94, 86 |
+
+The source sent 0.64 MB/s, so one copy needs 66 s. In a traced run it sent 21 blobs for 16, as some were on their way from both sides. Two new brokers on one campus were not measured.
