@@ -64,3 +64,8 @@ The hosts' machines were only 17% busy, but memory and disk were 70% full. Waiti
 | Two restores had no fault on their runners | The checker blamed no interruption. We did not look further. |
 | The leader grew to 1.6 GB | Not traced. The witness had also cancelled 16 million jobs. |
 | The campus of one lab ran nothing until the others were full | It can save only across its uplink. |
+
+## The question again, for 0.6.0
+
+**What do computing jobs lose on separate hosts that lend every core, over whole cycles of saves?** The first answer's window held whole cycles for only 4 of 24 jobs, and the save path has been rebuilt since.
+One machine cannot say: its hosts share memory, a disk and a loopback. A pool takes four hosts of two cores and a server of one. Three run with the first answer's budget of 330 GB, under which cycles fit the window, and one with the default: 36 cores for half an hour.
