@@ -43,6 +43,7 @@ ROWS = {
     "small-none": Row(1, (("small",),), 2),
     **{name: Row(4, ((name,),), 2) for name in ("light", "medium", "heavy")},
     "mix": Row(2, (("light", "medium"), ("light", "heavy")) * 2, 0),
+    "six": Row(2, (("light", "medium"), ("light", "heavy"), ("light", "medium")), 0),  # for 30 GB of disk
     "three": Row(1, (("light",), ("medium",), ("heavy",)), 0),  # for a machine of four cores
 }
 
