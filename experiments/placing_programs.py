@@ -2,6 +2,9 @@
 
 python -m experiments.placing_programs times VARIANT...
 python -m experiments.placing_programs trace VARIANT
+
+A variant is words joined by +: those of EDITS, `joining`, `fresh` (not restored), `nice0`, or `same`.
+ONLY in the environment names another program of drills.bench.slowdown, and TURNS how often it is timed.
 """
 
 import asyncio
@@ -30,66 +33,28 @@ from tidepool.engine import building
 from tidepool.model.ids import JobId
 from tidepool.model.spec import JobSpec
 
-_APART = ("diverter.c", "WAKE_ON_ONE_CPU, 1)", "WAKE_ON_ONE_CPU, 0) && 0")
-_NO_YIELD = ("shim/entry.c", "SYS(sched_yield, 0);", "")
 EDITS = {
-    "same": [],
-    "apart": [_APART],
-    "noyield": [_NO_YIELD],
-    "nojoin": [("diverter.c", "if (!was_queued) return;", "return;")],
-    "join": [("diverter.c", "if (!was_queued) return;", "")],
-    "half": [
-        ("diverter.c", "if (!was_queued) return;", "return;"),
-        (
-            "diverter.c",
-            "SYS(ioctl, listener, SEND, (&(struct seccomp_notif_resp){call->id, result}));",
-            "SYS(ioctl, listener, WAKE_ON_ONE_CPU, 0);"
-            "SYS(ioctl, listener, SEND, (&(struct seccomp_notif_resp){call->id, result}));"
-            "SYS(ioctl, listener, WAKE_ON_ONE_CPU, 1);",
-        ),
-    ],
-    "away": [
-        ("diverter.c", "if (!was_queued) return;", ""),
-        (
-            "diverter.c",
-            "|| ours == core) return;",
-            ") return; SYS(ioctl, listener, WAKE_ON_ONE_CPU, ours == core); return;",
-        ),
-        ("diverter.c", "was_queued = shares", "SYS(ioctl, listener, WAKE_ON_ONE_CPU, 1); was_queued = shares"),
-    ],
-    "spin": [
-        (
-            "diverter.c",
-            "long error = SYS(ioctl, listener, RECEIVE",
-            "for (int i = 0; i < 1000 && SYS(poll, (&(struct pollfd){listener, POLLIN}), 1, 0) <= 0; i++) {}"
-            "long error = SYS(ioctl, listener, RECEIVE",
-        )
-    ],
-    "slice": [
-        (
-            "diverter.c",
-            "static uint64_t last;",
-            "static uint64_t last; if (!last) SYS(sched_setattr, 0, ((uint64_t[]){48, 0, 0, 100000, 0, 0}), 0);",
-        )
-    ],
+    "apart": ("diverter.c", "WAKE_ON_ONE_CPU, 1)", "WAKE_ON_ONE_CPU, 0)"),
+    "together": ("diverter.c", "WAKE_ON_ONE_CPU, 0)", "WAKE_ON_ONE_CPU, 1)"),
+    "noyield": ("shim/entry.c", "SYS(sched_yield, 0);", ""),
 }
+JOINING = Path(__file__).with_name("joining_callers.patch")
 SCRIPT = next(text for name, text in slowdown.PROGRAMS.items() if os.environ.get("ONLY", "pipeline") in name)
 BUILT = building.build()
 _EVENT = re.compile(r"\[(\d+)\] +([\d.]+): +sched:(\w+): (.*)")
 
 
 def use(variant: str) -> None:
-    """A name is edits joined by +. With `nice0` the job has the priority of the run outside."""
+    """Builds it beside the engine, and has the next sandboxes use it."""
     folder = BUILT.with_name(variant)
     if not folder.exists():
         shutil.copytree(BUILT, folder)
         with tempfile.TemporaryDirectory() as sources:
             shutil.copytree(building.HERE, sources, dirs_exist_ok=True, ignore=lambda *_: ["built"])
-            for name in variant.split("+"):
-                for file, old, new in EDITS.get(name, ()):
-                    text = (path := Path(sources, file)).read_text()
-                    assert old in text, name
-                    path.write_text(text.replace(old, new))
+            if "joining" in variant:
+                subprocess.run(["patch", "-sp0", "-i", JOINING], cwd=sources, check=True)
+            for file, old, new in (EDITS[name] for name in variant.split("+") if name in EDITS):
+                (path := Path(sources, file)).write_text(path.read_text().replace(old, new))
             for name in ("diverter", "shim"):
                 flags = Path(sources, f"{name}.c").read_text().partition("// cc:")[2].partition("\n")[0]
                 command = ["gcc", "-O2", "-s", "-o", str(folder / name), f"{name}.c", *flags.split()]
@@ -111,7 +76,12 @@ async def serve(launch: Launch, variant: str, stack: AsyncExitStack) -> Callable
     folder = launch.stdout.with_name(variant)
     (work := folder / "state/work").mkdir(parents=True)
     (work / "in_c").touch()
-    paths = dict(directory=folder / "state", scratch=folder / "tmp", stdout=folder / "1", stderr=folder / "2")
+    paths = {
+        "directory": folder / "state",
+        "scratch": folder / "tmp",
+        "stdout": folder / "1",
+        "stderr": folder / "2",
+    }
     launch = replace(launch, gives_way="nice0" not in variant, **paths)
     if variant == "outside":
         environment = bubblewrap.environment(launch)

@@ -4,7 +4,6 @@
  * wakes each side several times, and only for that moment: a tracer that stayed would make ignored signals cut calls short. */
 // cc: -shared -fPIC -nostdlib -ffreestanding -fno-stack-protector
 #include <linux/audit.h>
-#include <linux/poll.h>
 #include <linux/ptrace.h>
 #include <linux/seccomp.h>
 #include <linux/wait.h>
@@ -16,20 +15,24 @@ enum { RESTART = -512, ALWAYS_RESTART = -513 }; /* results that the kernel acts 
 enum { TRAPPED = 4, STOPPED, LAST_SIGNAL = 64, AT_CALL = 0x85 };
 enum { HELD = 1, SERVED = 2, AFTER_A_CALL_OFF = 4, RESTORED = 0x7d1e }; /* also in traps.py */
 enum { RECEIVE = 0xc0502100, SEND = 0xc0182101, WAKE_ON_ONE_CPU = 0x40082104 };
-enum { CORE = 39 }; /* of /proc/PID/stat */
 enum { FIRST_WAY_IN = 16, JUMP = 0xe9, FIRST_SAMPLED = 16, ONE_SAMPLED_IN = 128 };
 
-static long listener, shim_size, shares_cores, was_queued;
+static long listener, shim_size;
 static const char *shim;
 static struct seccomp_notif *call;
 static struct caller { long site; uint8_t before[sizeof((struct place){0}.before)]; } *caller;
 
 EXPORT void set_up(int descriptor, const char *code, int size, struct seccomp_notif *held, struct caller *found) {
     listener = descriptor, shim = code, shim_size = size, call = held, caller = found;
-    shares_cores = !SYS(ioctl, listener, WAKE_ON_ONE_CPU, 1); /* from Linux 6.6 */
+    SYS(ioctl, listener, WAKE_ON_ONE_CPU, 1); /* from Linux 6.6 */
 }
 
-static void respond(long result) { SYS(ioctl, listener, SEND, (&(struct seccomp_notif_resp){call->id, result})); }
+/* A caller wakes us on the core that it leaves. If we woke each on ours, a pipeline's programs would run there in turn. */
+static void respond(long result) {
+    SYS(ioctl, listener, WAKE_ON_ONE_CPU, 0);
+    SYS(ioctl, listener, SEND, (&(struct seccomp_notif_resp){call->id, result}));
+    SYS(ioctl, listener, WAKE_ON_ONE_CPU, 1);
+}
 
 static long next_stop(long thread) {
     struct { int number, error, code, unused, pid, user, status, rest[25]; } event;
@@ -126,37 +129,6 @@ static long in_file(long number, long folder, const char *name, const void *buff
     return SYS(close, file), done;
 }
 
-/* Of a line of /proc/PID/stat, or -1. */
-static long field(const char *line, long size, long wanted) {
-    const char *at = line + size;
-    long number = 0;
-    while (at > line && *--at != ')') {}
-    for (long n = 2; at < line + size && n < wanted;) n += *at++ == ' ';
-    if (at >= line + size) return -1;
-    while (at < line + size && *at >= '0' && *at <= '9') number = 10 * number + *at++ - '0';
-    return number;
-}
-
-/* An answer wakes the caller on our core. One that had to queue is from another, and must go back there: or a pipeline's
- * programs run in turn. So we move to its core, which also frees ours for the last caller. */
-static void go_to(long core) {
-    uint64_t any[64], one[COUNT(any)];
-    unsigned ours;
-    if ((uint64_t)core >= 8 * sizeof one || SYS(getcpu, &ours) || ours == core) return;
-    long size = SYS(sched_getaffinity, 0, sizeof any, any);
-    if (size <= 0) return;
-    memset(one, 0, size), one[core / 64] = 1UL << core % 64;
-    if (!SYS(sched_setaffinity, 0, size, one)) SYS(sched_setaffinity, 0, size, any);
-}
-
-static void join_caller(void) {
-    char line[1024];
-    if (!was_queued) return;
-    const long folder = open_in_proc(call->pid);
-    go_to(field(line, in_file(__NR_pread64, folder, "stat", line, sizeof line, 0), CORE));
-    SYS(close, folder);
-}
-
 /* The thread must have no handlers. Nothing else may run the code meanwhile, and the shim takes the lead out again by
  * dropping its page. So the thread must also be alone, and the page be as its file has it, and read-only. */
 EXPORT int lead_in(void) {
@@ -201,13 +173,11 @@ static int is_sampled(void) {
 EXPORT int receive(int tells_all) {
     static uint64_t last;
     for (;;) {
-        was_queued = shares_cores && SYS(poll, (&(struct pollfd){listener, POLLIN}), 1, 0) > 0;
         long error = SYS(ioctl, listener, RECEIVE, memset(call, 0, sizeof *call));
         if (error == -EINTR) continue;
         if (error) return AFTER_A_CALL_OFF;
         int news = last && call->id != last + 1 ? AFTER_A_CALL_OFF : 0;
         last = call->id;
-        join_caller();
         if (!is_trapped()) return news | HELD;
         if (call->data.nr == __NR_rt_sigaction && call->data.args[0] == CODE) {
             if (!has_shim(call->pid)) give_shim(call->pid);
