@@ -109,11 +109,20 @@ async def test_each_kind_comes_back(moved, kind):
 
 
 async def test_a_restore_leaves_no_mapping_behind(moved):
+    """The shim's table may double once, by how many files the host has, so it is counted and not measured."""
     program = """
-def size(): return next(line for line in open("/proc/self/status") if "VmSize" in line)
-move(); print(size(), end=""); move(); print(size(), end="")
+def size():
+    total = tables = 0
+    for line in open("/proc/self/maps"):
+        start, end = (int(each, 16) for each in line.split()[0].split("-"))
+        if line.endswith("identity/table\\n"): tables += 1
+        else: total += end - start
+    return total, tables
+move(); print(*size()); move(); print(*size())
 """
-    assert len(set((await moved(program)).splitlines())) == 1
+    first, second = (await moved(program)).splitlines()
+    assert first == second
+    assert first.endswith(" 1")
 
 
 @pytest.mark.parametrize("has_scan", [True, False], ids=["Linux 6.7", "Linux 6.1"])
