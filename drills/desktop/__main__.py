@@ -17,6 +17,7 @@ from drills.desktop.scenes import PASSED, SCENES
 from tidepool.checkpoint.capture.building import library
 from tidepool.engine.building import program
 from tidepool.image.build import build_image
+from tidepool.node.version import VERSION
 
 CHECKOUT = Path(__file__).parents[2]
 PACKAGES = (
@@ -81,6 +82,7 @@ def main(scene: str, folder: Path) -> None:
         build(folder)
     program(), library()  # the desktop has no compiler
     options = f"root=/dev/vda console=ttyS0 panic=-1 systemd.wants=drill.service gnome.is_vm=0 scene={scene}"
+    options += f" version={VERSION}"  # since a controller refuses a host that seems too old
     with tempfile.NamedTemporaryFile(dir=folder) as code:
         run("tar", "-cf", code.name, "-C", CHECKOUT, "--exclude=__pycache__", "src", "drills")
         command = [

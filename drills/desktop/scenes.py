@@ -164,7 +164,7 @@ def shared() -> None:
     sh(f"tidepool host leave {HOST} --yes")
     assert not re.search("hidepid|resgid", sh("cat /proc/mounts"))
     assert not os.path.exists("/sys/fs/bpf/tidepool")
-    say("Leaving undid the mount's option, and took the programs out of the kernel.")
+    say("Leaving took the programs out of the kernel.")
 
 
 SCENES = {
@@ -179,7 +179,10 @@ SCENES = {
 if __name__ == "__main__":
     options = dict(word.partition("=")[::2] for word in Path("/proc/cmdline").read_text().split())
     scene = SCENES[options["scene"]]
-    write("/opt/src/tidepool_cloud-0.dist-info/METADATA", "Name: tidepool-cloud\nVersion: 0\n")
+    write(
+        "/opt/src/tidepool_cloud-0.dist-info/METADATA",
+        f"Name: tidepool-cloud\nVersion: {options['version']}\n",
+    )
     sh("/opt/venv/bin/python -m compileall -q -j4 /opt/src")
     say(
         sh("uname -r; systemctl --version | head -n 1; qemu-system-x86_64 --version | head -n 1").replace(
