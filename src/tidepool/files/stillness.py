@@ -4,6 +4,7 @@ import logging
 import os
 import stat
 import sys
+import threading
 import time
 from collections.abc import Iterable, Iterator
 from contextlib import suppress
@@ -24,6 +25,7 @@ STILL_SECONDS = (
 )
 
 log = logging.getLogger(__name__)
+_searching = threading.Lock()  # threads that search /proc at once trade the GIL at each of its many calls
 
 
 class _Opened(NamedTuple):
@@ -47,11 +49,11 @@ def watch_writers(listed: Iterable[Found]) -> None:
     """A writer that has a file open may only be resting, so it must close it within a moment."""
     files = _by_path(listed)
     recent = {path for path, found in files.items() if found.status.st_mtime > time.time() - RECENT_SECONDS}
-    opened = [each for each in _open_for_writing() if each.path in recent] if recent else []
+    opened = _open_for_writing(recent) if recent else []
     if any(each.process != str(os.getpid()) for each in opened):
         time.sleep(WATCH_SECONDS)
-        for each in _open_for_writing():
-            if each.path in recent and _is_writing(each, files[each.path]):
+        for each in _open_for_writing(recent):
+            if _is_writing(each, files[each.path]):
                 raise TidepoolError(
                     Code.INVALID,
                     f"Process {each.process} is still writing {each.path!r}. "
@@ -71,7 +73,9 @@ def _outwait_resting_writers(files: dict[str, Found]) -> None:
         if stat.S_ISREG(found.status.st_mode) and 0 <= time.time() - found.status.st_mtime < SUSPECT_SECONDS
     }
     others = set(filter(str.isdigit, _names_in("/proc"))).difference(_callers()) if young else ()
-    for path, process in list(resting_writers(young, others)) if others else ():  # only Linux has /proc
+    with _searching:
+        suspects = list(resting_writers(young, others)) if others else ()  # only Linux has /proc
+    for path, process in suspects:
         if (until := young[path] + SUSPECT_SECONDS) > time.time():
             log.warning(
                 "Process %s may still write to %r. Waiting up to %d s.", process, path, SUSPECT_SECONDS
@@ -98,14 +102,17 @@ def own_output() -> Iterator[tuple[int, int]]:
             yield status.st_dev, status.st_ino
 
 
-def _open_for_writing() -> Iterator[_Opened]:
+def _open_for_writing(paths: set[str]) -> list[_Opened]:
     """As far as /proc shows them to this user."""
-    for process in filter(str.isdigit, _names_in("/proc")):
-        for descriptor in _names_in(f"/proc/{process}/fd"):
-            link = f"/proc/{process}/fd/{descriptor}"
-            with suppress(OSError):
-                if (path := os.readlink(link))[0] == "/" and (mode := os.lstat(link).st_mode) & stat.S_IWUSR:
-                    yield _Opened(path, process, bool(mode & stat.S_IRUSR))
+    found = []
+    with _searching:
+        for process in filter(str.isdigit, _names_in("/proc")):
+            for link in (f"/proc/{process}/fd/{each}" for each in _names_in(f"/proc/{process}/fd")):
+                with suppress(OSError):
+                    path = os.readlink(link)
+                    if path in paths and (mode := os.lstat(link).st_mode) & stat.S_IWUSR:
+                        found.append(_Opened(path, process, bool(mode & stat.S_IRUSR)))
+    return found
 
 
 def _is_writing(opened: _Opened, found: Found) -> bool:
