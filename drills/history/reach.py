@@ -7,6 +7,7 @@ from itertools import pairwise
 
 from drills.history import borders, lines
 from drills.history.disruption import KEPT_SECONDS, STALL_SECONDS
+from drills.history.errands.answers import LOST_ANSWERS
 from drills.history.evidence import DEATHS, Evidence, heads_of, holders_of
 from drills.history.testimony import (
     AskedSave,
@@ -77,6 +78,7 @@ _WANTED = {
     "promises-stale": ["restores of a job with a damaged copy"],
     "promises-long-cut": ["jobs taken from a campus after its five minutes"],
     "promises-alone": ["lines adopted that began without a broker"],
+    "promises-lost-answers": ["lines adopted after a save whose answer was lost"],
     "promises-rot": ["jobs read back", "shelves rotted", "stories of sharing", "stories of quota"],
 }
 _SHORTEST_SAVE_SECONDS = 0.5  # no scenario saves twice a second
@@ -93,6 +95,7 @@ def reached(run: Evidence) -> dict[str, int]:
             for instances in run.instances.values()
             for each in instances
         ),
+        "lines adopted after a save whose answer was lost": sum(_adopted_after_lost_answers(run)),
         "restores on a holder": sum(_restores_on_holders(run)),
         "saves held up in flight": sum(_held_up(run)),
         "saves in flight at a holder's death": sum(_past_a_holders_death(run)),
@@ -198,6 +201,20 @@ def _taken_after_a_long_cut(run: Evidence) -> Iterator[bool]:
         for lost in instances[:-1]:
             cuts = (each for each in run.outages_of(lost["host"]) if each.action is Action.CUT_OFF)
             yield any(each.begins + KEPT_SECONDS <= lost["ended_at"] < each.ends for each in cuts)
+
+
+def _adopted_after_lost_answers(run: Evidence) -> Iterator[bool]:
+    """The job's host died in the cut that followed, and a trial that began on that campus went on."""
+    for deaf in (each for each in run.outages if each.cause == LOST_ANSWERS):
+        for job, instances in run.instances.items():
+            saves = (each.view["saved_at"] or 0 for each in run.statuses[job])
+            if any(deaf.begins + _SHORTEST_SAVE_SECONDS < at < deaf.ends for at in saves):
+                yield any(
+                    lost["started_at"] < deaf.begins
+                    and lost["campus"] == run.nodes[deaf.nodes[0]].campus == following["campus"]
+                    and following["epoch"] >= FIRST_LENT_EPOCH
+                    for lost, following in pairwise(instances)
+                )
 
 
 def _false_deaths(run: Evidence) -> Iterator[bool]:

@@ -3,6 +3,7 @@
 from collections.abc import Callable, Coroutine
 from typing import Any
 
+from drills.history.errands.answers import lose_answers
 from drills.history.errands.backups import take_backups
 from drills.history.errands.borders import run_restricted_jobs
 from drills.history.errands.decay import decay_copies, decay_every_holder
@@ -28,6 +29,7 @@ ERRANDS: dict[str, list[Callable[[Scene], Coroutine[Any, Any, None]]]] = {
     "promises-trials": [read_spools, run_fickle_jobs],
     "promises-islands": [read_spools, run_fickle_jobs],
     "promises-absences": [read_spools, run_fickle_jobs],
+    "promises-lost-answers": [lose_answers],
     "promises-deposed": [cut_off_leaders],
     "promises-upkeep": [drain_labs, limit_hosts, age_certificates, take_backups],
     "promises-vaults": [take_stock, read_back],
