@@ -239,3 +239,17 @@ def test_a_line_outlasts_a_save_whose_answer_was_lost_in_the_cut(seconds):
     pool.until(lambda: record(pool, job).epoch > 1, 300)
     pool.finish(job)
     assert pool.oracle.output(record(pool, job)) == trial.lines
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 9730: a replaced controller stays out")
+def test_a_campus_protects_its_jobs_though_its_controller_was_replaced_just_before_the_cut():
+    pool, job = on_north([*grid("north", 5, 2), *grid("south", 3, 1)])
+    pool.cut(["north-site"])
+    saved = record(pool, job).checkpoint
+    pool.until(lambda: record(pool, job).checkpoint != saved, 60)
+    pool.heal()
+    cut_off(pool)
+    pool.run(60)
+    pool.runner(job).power_off()
+    pool.run(60)
+    assert len(pool.starts(job)) == 2

@@ -8,7 +8,8 @@ from drills.record import Fault
 from drills.scenario import Action
 
 LOST_ANSWERS = "answers"
-_BEGINS_AT, _SECONDS = 12.0, 5.0  # promises-alone cuts the south off at 15 s
+# promises-alone cuts the south off at 15 s. After 2.5 s of this another controller would take it (bug 9730).
+_BEGINS_AT, _SECONDS = 13.5, 3.5
 _BARE_ACK_BYTES = 80
 
 

@@ -1,0 +1,16 @@
+# 9730: a campus whose controller was replaced just before a cut-off protects nothing
+
+State: open. It costs time, and no answer.
+
+**Found by** the first version of `promises-lost-answers`, seed 141080582, on real processes. The south's controller stopped hearing the brokers 3 s before the whole campus was cut off, as when an uplink fails by degrees.
+In the 60 s of the cut no job made a draft. Three lost their hosts, stood still until the heal, and went on from saves that were 67 to 69 s old.
+
+**Cause.** After 2.6 s the controller gave up its broker, and the leader gave the campus to the north's controller, which its hosts joined 0.4 s before the cut. From then on they refuse their own, whose generation is older (rule 9), and whose records and lent epochs are out of date.
+A controller that restarts during a cut is as idle, since it has no records. Both wait for a broker.
+
+| Option | Verdict |
+|---|---|
+| Let hosts go back to the older generation once the newer is silent | Not built. They would show it records that are later than its own, and epochs that were lent to another. It would have to rebuild its campus from its hosts, which would also mend the restart. |
+| Wait longer before a campus goes to a controller elsewhere | Not built. It breaks the 5 s of a failover. |
+
+Its strict expected failure is in `tests/site/test_site_alone.py`. The drill now loses answers for only 1.5 s before the cut, so that it meets [9720](9720-a-save-in-flight-discards-a-cut-off-line.md), for which it was written.
