@@ -208,7 +208,7 @@ def _adopted_after_lost_answers(run: Evidence) -> Iterator[bool]:
     for deaf in (each for each in run.outages if each.cause == LOST_ANSWERS):
         for job, instances in run.instances.items():
             saves = (each.view["saved_at"] or 0 for each in run.statuses[job])
-            if any(deaf.begins + _SHORTEST_SAVE_SECONDS < at < deaf.ends for at in saves):
+            if any(deaf.begins < at < deaf.ends for at in saves):
                 yield any(
                     lost["started_at"] < deaf.begins
                     and lost["campus"] == run.nodes[deaf.nodes[0]].campus == following["campus"]

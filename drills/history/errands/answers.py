@@ -8,7 +8,7 @@ from drills.record import Fault
 from drills.scenario import Action
 
 LOST_ANSWERS = "answers"
-# promises-alone cuts the south off at 15 s. After 2.5 s of this another controller would take it (bug 9730).
+# The south is cut off at 15 s. After 2.5 s of this another controller would take it (bug 9730).
 _BEGINS_AT, _SECONDS = 13.5, 3.5
 _BARE_ACK_BYTES = 80
 
@@ -21,8 +21,8 @@ async def lose_answers(scene: Scene) -> None:
     }}; }}"""
     await asyncio.sleep(scene.begin.at + _BEGINS_AT - time.time())
     with scene.machine_of(controller) as there:
-        scene.note(Fault(True, Action.CUT_OFF, LOST_ANSWERS, (controller.name,)))
         (await run(*there, "nft", rules)).check_returncode()
+        scene.note(Fault(True, Action.CUT_OFF, LOST_ANSWERS, (controller.name,)))
         await asyncio.sleep(_SECONDS)
         scene.note(Fault(False, Action.CUT_OFF, LOST_ANSWERS, (controller.name,)))
         (await run(*there, "nft", "delete table ip answers")).check_returncode()
