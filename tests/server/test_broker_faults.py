@@ -193,6 +193,35 @@ def test_two_empty_disks_need_an_administrators_word(brokers):
     pool.wait_until_ready()
 
 
+NEVER_PROMOTED = """import asyncio, sys
+from tidepool.broker.replication.cluster import Cluster
+async def promote(*_):
+    print("It waits to be promoted", file=sys.stderr, flush=True)
+    await asyncio.Event().wait()
+Cluster.promote = promote
+"""
+
+
+def test_one_disk_that_is_lost_as_another_broker_takes_its_seat_stops_nothing(brokers, tmp_path, monkeypatch):
+    pool = brokers(3)
+    pool.wait_until_ready()
+    pool.submit(5)
+    pool.pool.kill("broker1")
+    (tmp_path / "sitecustomize.py").write_text(NEVER_PROMOTED)
+    with monkeypatch.context() as patched:
+        patched.setenv("PYTHONPATH", str(tmp_path))
+        pool.pool.start("broker1")
+    pool.eventually(lambda: "It waits to be promoted" in pool.log("broker1"))
+    pool.submit(5, "broker2")
+    pool.pool.kill("broker1", "broker3")
+    pool.pool.wipe("broker3")
+    pool.pool.start("broker1", "broker3")
+    pool.wait_until_ready()
+    assert "had no vote" in pool.log("broker1")
+    pool.submit(1)
+    pool.check_nothing_is_lost()
+
+
 def test_a_broker_that_is_gone_for_good_is_given_up_and_replaced(brokers):
     pool = brokers(3)
     pool.submit(10)

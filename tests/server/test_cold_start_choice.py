@@ -35,6 +35,13 @@ def test_empty_disks_are_expected_only_while_growing():
     assert isinstance(choose(a=None, b=None, c=None), Wait)
 
 
+def test_a_seat_that_never_voted_is_no_lost_disk_unless_its_folder_is_a_copy():
+    rests = {"a:1": Rest("a", disk(7)), "b:1": Rest("b", None, never_voted=True), "c:1": Rest("c", None)}
+    assert decide(rests, rests, ()) == Found("a:1", 2, ALL)
+    rests["b:1"] = Rest("b", None, is_copy=True, never_voted=True)
+    assert decide(rests, rests, ()) == Found("a:1", 2, ALL, rests_on_copies=True)
+
+
 @settings(derandomize=True, max_examples=500, deadline=None)
 @given(st.data())
 def test_with_one_bad_disk_it_never_founds_from_behind_the_last_sealed_write(data):

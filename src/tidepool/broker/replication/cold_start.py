@@ -31,6 +31,7 @@ class Rest(Struct, frozen=True):
     etcd: tuple[int, ...] = ()  # its major and minor version; empty from a broker that hands over no ledger
     halted_after: tuple[str, int] | None = None  # the last believed write of `disk`, if it has halted
     newer: int = 0  # the sequence of a ledger that it had set aside, and offers in place of that one
+    never_voted: bool = False  # it took a seat and was not promoted, so no write counted on its disk
 
 
 class Found(Struct, frozen=True):
@@ -73,13 +74,13 @@ def decide(
         return Wait(waiting_for(absent))
     if busy := sorted(name for seat, name in seats.items() if seat not in rests):
         return Wait(f"The ledger has no quorum. Waiting to compare disks with {' and '.join(busy)}.")
-    empty = sorted(name for seat, name in seats.items() if seat not in disks)
+    empty = sorted(name for seat, name in seats.items() if not (seat in disks or rests[seat].never_voted))
     if best.opened and len(empty) > 1:
         return Wait(
             f"The disks of {' and '.join(empty)} are empty or damaged, so the latest writes may be lost. "
             f"Put one back, or to go on from what is left run {_override(empty)}."
         )
-    unsure = sum(seat not in disks or rests[seat].is_copy for seat in seats)
+    unsure = sum(name in empty or rests[seat].is_copy for seat, name in seats.items())
     rests_on_copies = unsure >= min(2, len(seats) or 1) if best.opened else rests[source].is_copy
     given_up = len(best.seats) - len(seats)
     first = min(best.seats.values(), default="")

@@ -220,6 +220,7 @@ class Keeper:
         names = {address: name for name, address in self._peers.brokers().items()}
         salvage = await self._storage.salvage(names | {self._me: self._folder.name})
         rest = Rest(secrets.token_hex(8), None, self._origin.is_copy(), await _etcd_series())
+        rest = replace(rest, never_voted=self._storage.never_voted)
         if salvage:
             newer = await asyncio.to_thread(self._newer_than, salvage.records)
             halted = lineage.halted_after(salvage.records)
@@ -333,6 +334,7 @@ class Keeper:
             await self._vote()
 
     async def _vote(self) -> NoReturn:
+        self._storage.votes()
         self._handover.salvage = None
         self._peers.amend(voting=True, waiting="")
         log.info("Voting in generation %d of the ledger", self._peers.standing.generation)

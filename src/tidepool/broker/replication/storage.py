@@ -3,7 +3,7 @@
 format          the version of all this
 ledger.sqlite   a lone broker's ledger, and `ledger.sqlite.spare` its second copy
 etcd/           the member's data; with a file `learner` in it until the member may vote, or once it is
-                found damaged, and files `generation` and `cluster`
+                found damaged, `unpromoted` until it is known to vote, and files `generation` and `cluster`
 etcd/spare/     the same ledger in SQLite, named after its generation, while the pool has no other broker
 salvaged        the furthest ledger read from either, kept until a new generation has it on two disks
 set-aside-*     as `salvaged`, but with a write that the running ledger lacks, and kept until it has that;
@@ -66,11 +66,13 @@ class _Unreadable(LedgerDamaged):
 class Storage:
     def __init__(self, data: Path, name: str = "this broker") -> None:
         self.on_damage: Callable[[str], None] = log.error
+        self.never_voted = False  # as the last `salvage` found of its member
         self._name = name
         self.directory = data / "ledger"
         self.sqlite = data / SQLITE
         self.etcd = self.directory / "etcd"
         self._learner = self.etcd / "learner"
+        self._unpromoted = self.etcd / "unpromoted"
         self._generation = self.etcd / "generation"
         self._cluster = self.etcd / "cluster"
         self._spares = self.etcd / "spare"
@@ -80,6 +82,7 @@ class Storage:
 
     async def salvage(self, brokers: dict[Address, str]) -> Salvage | None:
         """The furthest ledger on this disk. `brokers` are the seats of one that was in SQLite."""
+        self.never_voted = False
         if self._has_sqlite():
             records = await asyncio.to_thread(self._read_sqlite, has_others=len(brokers) > 1)
             disk = Disk(0, 0, brokers, opened=False, sequence=position(records))
@@ -146,11 +149,16 @@ class Storage:
         make_directory(self.etcd)
         self.etcd.chmod(0o700)
         write_file(self._learner, b"")
+        write_file(self._unpromoted, b"")
         write_file(self._generation, b"%d" % generation)
 
     def may_vote(self, cluster_id: int) -> None:
         write_file(self._cluster, b"%d" % cluster_id)
         self._learner.unlink()
+        sync_directory(self.etcd)
+
+    def votes(self) -> None:
+        self._unpromoted.unlink()
         sync_directory(self.etcd)
 
     def discard_salvage(self, running: list[Record]) -> None:
@@ -241,6 +249,7 @@ class Storage:
                     return await self._read_member_alone()
             except MemberHasNoVote:  # one that a write had counted on would know of its promotion
                 log.info("This broker's member had no vote when it stopped, so no write depends on its disk")
+                self.never_voted = self._unpromoted.exists()  # or else it was removed
                 return None
             except LedgerDamaged as damage:
                 log.warning("The ledger in %s is damaged: %s", self.etcd, damage)
