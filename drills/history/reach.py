@@ -211,8 +211,10 @@ def _adopted_after_lost_answers(run: Evidence) -> Iterator[bool]:
             if any(deaf.begins < at < deaf.ends for at in saves):
                 yield any(
                     lost["started_at"] < deaf.begins
-                    and lost["campus"] == run.nodes[deaf.nodes[0]].campus == following["campus"]
-                    and following["epoch"] >= FIRST_LENT_EPOCH
+                    and any(
+                        cut.action is Action.CUT_OFF and cut.begins < following["started_at"] < cut.ends
+                        for cut in run.outages_of(following["host"])
+                    )
                     for lost, following in pairwise(instances)
                 )
 

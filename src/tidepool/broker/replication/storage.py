@@ -158,7 +158,7 @@ class Storage:
         sync_directory(self.etcd)
 
     def votes(self) -> None:
-        self._unpromoted.unlink()
+        self._unpromoted.unlink(missing_ok=True)
         sync_directory(self.etcd)
 
     def discard_salvage(self, running: list[Record]) -> None:
