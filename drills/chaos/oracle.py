@@ -43,6 +43,7 @@ class Oracle:
     def __init__(self, world: Stage) -> None:
         self.records: dict[JobId, JobRecord] = {}  # the latest, kept after a removal too
         self.ahead: dict[JobId, JobRecord] = {}  # as a controller without a broker last told a host
+        self.ahead_with: dict[tuple[JobId, int], JobRecord] = {}  # the last of those with that epoch in it
         self.runs: dict[str, Run] = {}
         self.orders: dict[str, Prepare] = {}  # by ticket
         self.hosts_are_sound = False  # only servers fail, so nothing may interrupt a job
@@ -182,6 +183,7 @@ class Oracle:
         job = ahead.id
         self.ahead[job] = ahead
         for placement in _line(ahead):
+            self.ahead_with[job, placement.epoch] = ahead
             if (job, placement.epoch) not in self._grants:
                 is_lent = any(0 <= placement.epoch - first < LENT_EPOCHS for first in self._lent[job])
                 self._require(is_lent, "rule 9", f"{job} was given an epoch that no ledger has lent")

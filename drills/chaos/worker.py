@@ -133,7 +133,7 @@ class Worker:
     @property
     def _own_record(self) -> list[JobRecord]:
         """A trial's time limit counts the work of its line, which the ledger may not have heard of."""
-        ahead = self._world.oracle.ahead.get(self.run.job)
+        ahead = self._world.oracle.ahead_with.get((self.run.job, self.run.epoch))
         return [seen_by(ahead, self.run.epoch)] if ahead else []
 
     def _lead(self, limit: float) -> float:
@@ -411,7 +411,7 @@ class Worker:
             receipts = (await self._upload(epoch, (), Output()))[1]
             self._agent.tell(events.OutputVouched(*self._names, receipts))
 
-        if self._carried:
+        if self._carried or self._agent.core.owes_receipts(self.run.job):
             self._begin(hand_in)
 
     async def _room(self, epoch: int) -> int:

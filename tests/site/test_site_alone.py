@@ -253,3 +253,21 @@ def test_a_campus_protects_its_jobs_though_its_controller_was_replaced_just_befo
     pool.runner(job).power_off()
     pool.run(60)
     assert len(pool.starts(job)) == 2
+
+
+def test_a_capture_that_carried_output_is_saved_though_the_end_took_that_to_the_vault():
+    pool = Pool(grid("north", 4, 1))
+    job = pool.submit(time_limit=60.0)
+    pool.until_saved(job)
+    runner = pool.runner(job)
+    pool.cut([*pool.brokers, "ledger"])
+    pool.run(30)
+    pool.barriers.rates[runner.node] = 1e3  # so that its captures wait
+    pool.run(40)
+    pool.heal()
+    pool.cut(["north-site"], [*pool.brokers])
+    pool.run(30)
+    pool.heal()
+    pool.run(5)
+    del pool.barriers.rates[runner.node]
+    pool.until_state(job, "failed", 300)

@@ -222,3 +222,21 @@ def test_a_trial_with_the_only_copy_of_much_work_is_awaited_through_a_pause(is_b
         assert repeated(pool, job) == 0
     else:
         pool.until(lambda: len(pool.starts(job)) == 3, 55)
+
+
+def test_an_end_that_is_parked_after_it_was_saved_unheard_does_not_hold_its_job_up():
+    pool = seeing_signals()
+    job = pool.submit(replace(LONG, lingers=False, results_seconds=100.0), checkpoint_every=None)
+    pool.until(lambda: pool.starts(job))
+    assert pool.run_until(lambda: (it := pool.oracle.records[job].saved) and it.end, 60, step=0.0005)
+    pool.cut([*pool.brokers, "ledger"])
+    pool.run(30)
+    (runner := pool.starts(job)[0].machine).stop_agent(Going.REBOOT, lambda: None)
+    pool.run(3)
+    runner.power_off()
+    for machine in pool.machines.values():
+        machine.lend(machine is runner)
+    pool.heal()
+    pool.run(10)
+    runner.start()
+    pool.until_state(job, "succeeded", 300)

@@ -236,7 +236,8 @@ class Agent:
         if isinstance(event, News) and event.record:
             self.adapter.drop_outlived(event.job, event.record)
             for worker in () if event.is_alone else self._workers_of(event.job):
-                if worker.place.spool.carried and (epoch := self._core.epoch_of(event.job)):
+                is_owed = worker.place.spool.carried or self._core.owes_receipts(event.job)
+                if is_owed and (epoch := self._core.epoch_of(event.job)):
                     worker.hand_in_output(epoch)
         if isinstance(event, News) and (event.record is None or event.record.state in FINAL_STATES):
             self.adapter.tidy(

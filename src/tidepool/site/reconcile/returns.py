@@ -35,7 +35,8 @@ def parked_on(job: Job, runner: Host, epoch: int = 0) -> Parked | None:
     parked = holding.parked if holding and not (runner.is_revoked or runner.is_erased_now) else None
     if parked is None or parked.checkpoint.epoch != record.epoch:
         return None
-    is_to_come = parked.checkpoint.number >= record.next_number
+    has_ended = record.saved is not None and record.saved.end is not None
+    is_to_come = parked.checkpoint.number >= record.next_number and not has_ended
     return parked if is_to_come or parked.checkpoint == record.draft else None
 
 
