@@ -176,4 +176,4 @@ Forty inputs of 1 MiB, three campuses at 16 Mbit/s, from the first `join` until 
 | Paced from the first byte | 140, 135, 137 |
 | And passed on | 95, 94, 86 |
 
-The source sent 0.64 MB/s, so one copy needs 66 s. In a traced run it sent 21 blobs for 16, as some were on their way from both sides. Two new brokers on one campus were not measured.
+The source sent 0.64 MB/s, so one copy needs 66 s. In a traced run it sent 20 blobs for 16, as some were on their way from both sides. Two new brokers on one campus were not measured.
