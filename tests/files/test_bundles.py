@@ -382,3 +382,14 @@ def test_links_that_are_made_to_be_slow_are_refused(tmp_path, monkeypatch):
     with pytest.raises(TidepoolError) as refusal:
         pack_results(tmp_path, ["slow"])
     assert refusal.value.code is Code.TOO_LARGE
+
+
+def test_a_small_file_among_small_files_leaves_the_parts_after_the_next_anchor(tmp_path):
+    def parts():
+        return {part.digest: part.size for part in pack_inputs([(".", tmp_path)]).manifest.data}
+
+    write(tmp_path, {f"{number:03}": number.to_bytes(2) * 100_000 for number in range(1, 400)})
+    before = parts()
+    write(tmp_path, {"000": b"new"})
+    new = sum(size for digest, size in parts().items() if digest not in before)
+    assert 0 < new < sum(before.values()) - 4 * PART_BYTES

@@ -14,6 +14,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 import msgspec
+from blake3 import blake3
 from msgspec.structs import replace
 
 from tidepool.files import blobs, tree
@@ -44,6 +45,7 @@ from tidepool.model.ids import Digest
 from tidepool.model.spec import Bundle
 
 IMPLIED_DIRECTORY_MODE = 0o755
+ANCHOR_BYTES, LEAST_ANCHORED_BYTES = 4 * PART_BYTES, PART_BYTES // 8
 
 
 class _Piece(NamedTuple):
@@ -161,7 +163,7 @@ def pack(
     """Pack what was found, each under its key. Directories that only the keys imply are made up.
 
     `targets` stand in for those of the links that they name. `is_whole` is for a checkpoint.
-    A part ends with the file that brings it to `cut_at` bytes. `amend` may change modes and times.
+    A part ends by the file that brings it to `cut_at` bytes. `amend` may change modes and times.
     """
     mode_bits = PERMISSIONS | STICKY if is_whole else PERMISSIONS
     entries: dict[bytes, Entry] = {}
@@ -187,7 +189,7 @@ def pack(
                 else:
                     size, extents, digest = _cut_file(cursor, cutter, chosen[path])
                     entries[path] = entry(Kind.FILE, size=size, extents=extents, content_hash=digest)
-                    cutter.cut(cut_at)
+                    cutter.cut(min(cut_at, LEAST_ANCHORED_BYTES) if _is_anchor(path, size) else cut_at)
     if len(entries) > MAX_ENTRIES:
         raise too_large(f"there are more than {MAX_ENTRIES:,} files")
     cutter.cut()
@@ -206,6 +208,11 @@ def _cut_file(cursor: Cursor, cutter: _Cutter, found: Found) -> tree.Content:
     if alone:
         cutter.cut()
     return content
+
+
+def _is_anchor(path: bytes, size: int) -> bool:
+    """A part ends with such a file, so an added one shifts no later parts. There is one in `ANCHOR_BYTES`."""
+    return int.from_bytes(blake3(path).digest(4)) % ANCHOR_BYTES < size
 
 
 def _first_name(first_names: dict[tuple[int, int], bytes], path: bytes, status: os.stat_result) -> bytes:
