@@ -100,10 +100,15 @@ def unpack(image, path):
         unpack(child, path / name)
 
 
-def live_through(disk, role, work, tmp_path, patch):
+def text(size, seed=0):
+    """Its packs are shorter than their pages, and so lie at other places on the disk."""
+    return noise(size, seed).hex().encode()[:size]
+
+
+def live_through(disk, role, work, tmp_path, patch, fill):
     """Returns what every version holds. The watched store saves them, or receives them from another."""
     other = new_store(tmp_path / "other")
-    (work / "state").write_bytes(noise(40 * PAGE))
+    (work / "state").write_bytes(fill(40 * PAGE))
     edits = [(0, 1), (3 * PAGE, 2 * PAGE), (16 * PAGE, 12 * PAGE), (3 * PAGE, 1), (35 * PAGE, PAGE)]
     edits += [(0, 30 * PAGE), (5 * PAGE, 30 * PAGE), (PAGE, 1)]  # which overwrite zones that have died
     drops = {2: [1], 4: [3], 5: [2, 4], 6: [5], 7: [6], 8: [7]}  # bases, one in the middle, two in a row
@@ -122,7 +127,7 @@ def live_through(disk, role, work, tmp_path, patch):
     store = new_store(disk.top / "store")
     store.set_memory_limit(2**30)
     for number, (offset, size) in enumerate(edits, 1):
-        write_at(work / "state", offset, noise(size, number))
+        write_at(work / "state", offset, fill(size, number))
         name = names[number] = save(store if role == "runner" else other, work, number, names[number - 1])
         if role == "holder":
             push(other, store, name, in_memory=number in (3, 7))
@@ -140,11 +145,11 @@ def live_through(disk, role, work, tmp_path, patch):
     return expected
 
 
-def check_every_cut(role, work, tmp_path, monkeypatch, ignored_sync=None):
+def check_every_cut(role, work, tmp_path, monkeypatch, ignored_sync=None, fill=noise):
     (tmp_path / "disk").mkdir()
     disk = Disk(tmp_path / "disk", ignored_sync)
     with monkeypatch.context() as patch:
-        expected = live_through(disk, role, work, tmp_path, patch)
+        expected = live_through(disk, role, work, tmp_path, patch, fill)
     disk.close()
     scratch = tmp_path / "after"
     for image, promised, dropped in disk.cuts:
@@ -161,9 +166,10 @@ def check_every_cut(role, work, tmp_path, monkeypatch, ignored_sync=None):
     return len(disk.cuts)
 
 
+@pytest.mark.parametrize("fill", [noise, text])
 @pytest.mark.parametrize("role", ["runner", "holder"])
-def test_every_listed_copy_survives_power_loss_at_every_step(role, work, tmp_path, monkeypatch):
-    assert check_every_cut(role, work, tmp_path, monkeypatch) > 100
+def test_every_listed_copy_survives_power_loss_at_every_step(role, fill, work, tmp_path, monkeypatch):
+    assert check_every_cut(role, work, tmp_path, monkeypatch, fill=fill) > 100
 
 
 @pytest.mark.parametrize(
