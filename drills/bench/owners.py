@@ -51,15 +51,17 @@ def reclaim() -> None:
         (host,) = pool.with_role(Role.HOST)
         for thread in os.listdir(f"/proc/{pid_of(pool, host)}/task"):
             os.sched_setaffinity(int(thread), cores)
-        job = client.submit(HOG)
         for title, busy in (("A quiet machine", set[int]()), ("Every core busy", cores)):
-            killed, freed = zip(*(_reclaim_once(pool, host, busy) for _ in range(REPEATS)), strict=True)
+            times = [_reclaim_once(pool, client, host, busy) for _ in range(REPEATS)]
+            killed, freed = zip(*times, strict=True)
             show(f"{title}, `host reclaim` to the job killed", spread(killed))
             show(f"{title}, `host reclaim` to its 1 GiB freed", spread(freed))
-        require(client.status(job).retries_used == 0, "a reclaim is not the job's failure")
 
 
-def _reclaim_once(pool: LocalPool, host: Node, busy: set[int]) -> tuple[float, float]:
+def _reclaim_once(pool: LocalPool, client: Client, host: Node, busy: set[int]) -> tuple[float, float]:
+    """Each has a new job, as one that keeps being interrupted waits twice as long each time."""
+    job = client.submit(HOG)
+
     def find_hog() -> int | None:
         return next(
             (pid for pid in process_tree.tree(pid_of(pool, host))[1:] if _memory_of(pid) > 1024), None
@@ -74,6 +76,9 @@ def _reclaim_once(pool: LocalPool, host: Node, busy: set[int]) -> tuple[float, f
             killed = time.monotonic() - began
             wait_until("the memory", partial(_is_freed, hog), every=0.002)
             freed = time.monotonic() - began
+    wait_until("the job's loss", lambda: client.status(job).state is not JobState.RUNNING)
+    require(client.status(job).retries_used == 0, "a reclaim is not the job's failure")
+    client.cancel(job)
     owner.lend(pool.folder(host))
     return killed, freed
 
