@@ -69,3 +69,33 @@ The hosts' machines were only 17% busy, but memory and disk were 70% full. Waiti
 
 **What do computing jobs lose on separate hosts that lend every core, over whole cycles of saves?** The first answer's window held whole cycles for only 4 of 24 jobs, and the save path has been rebuilt since.
 One machine cannot say: its hosts share memory, a disk and a loopback. A pool takes four hosts of two cores and a server of one. Three run with the first answer's budget of 330 GB, under which cycles fit the window, and one with the default: 36 cores for half an hour.
+
+## The answer for 0.6.0: 3.8% by default, of which networking is a quarter
+
+Real, at 8f5ffb14. Four pools ran side by side, with the first answer's hosts, caps and `mix` of jobs, and 18 GB of disk lent. Each had 200 s of warming up and 21 minutes of measuring, and its hosts had run the same jobs outside for 50 s.
+Fifteen hosts had Linux 7.3, and one 6.18.
+
+| Means of eight jobs | The default budget, 80 GB | 330 GB | 0.5.0, with 330 GB |
+|---|--:|---|---|
+| **Expected lost time, %** (target 2) | **3.8** | **5.7, 8.4, 7.6** | 7.1, 5.0 |
+| Its jobs' range | 1.7 to 5.9 | 1.8 to 13.1 | |
+| Without steal | 3.3 | 5.2, 6.2, 5.7 | 6.3, 4.4, 4.3 |
+| The agent, in points of a job's core | 1.2 | 2.1, 2.1, 2.5 | 2.2, 1.8, 1.6 |
+| The machines' tunnel; their interrupts | 0.7; 0.3 | 1.2, 1.2, 1.4; 0.5, 0.6, 0.5 | 1.1, 0.8, 0.6; 0.4, 0.3, 0.2 |
+| Steal; in the runs outside | 1.6; 0.9 | 2.4, 3.1, 3.8; 1.6, 0.6, 1.6 | 1 to 1.3; 0.3 |
+| Age of the checkpoint, s, which is 0.7 points | 353 | 353, 333, 363 | 407, 417, 439 |
+| GB that a host sent | 3.6 | 6.8, 6.9, 7.1 | |
+| The agents' CPU for each, both ends, s | 8.0 | 7.8, 7.7, 8.7 | 10 to 14 |
+| Jobs with a whole cycle | 5 of 8 | 18 of 24 | 4 of 24 |
+
+The machine's figures are over the whole window, and a job's over its whole cycles, so the rows do not add up exactly.
+
+- **With 330 GB, 0.6.0 lost no less than 0.5.0.** A GB costs the agents a third less, but more GB were sent. At least 12 whole copies went to a third host within the window, which is 25 of 83 GB. They were probably spares, which the default budget does not allow.
+  A spare is sent once, so over 16 hours it would cost 0.05 points. While one was on its way a job lost about a fifth of that minute.
+- **The floor here is 1.8%,** and 0.8% on loopback. That is the best interval for each class, if a changed GB costs 3 CPU s on three hosts, which is [the roofline](save-roofline.md), and 13 more in the tunnel and its interrupts, as measured. With the agents' measured 16 s it is 2.6%.
+  So most of the miss is the cost of a byte, and not the choice of intervals. These pages are noise. Real programs' pack to between a fifth and four fifths.
+- **Heavy jobs still have no whole cycle,** but for one: they are saved every 20 minutes or more. Their second save, and some jobs' third, fell in the window.
+- **First pauses took 6 to 19 s,** as 2 GB went to a disk of 200 MiB/s for want of memory. Later ones took 0.3 to 2.9 s, and a heavy job's 3 to 8.
+- **18 of the 32 restores were checked, and were exact.** The rest had not begun, or not ended, when their 170 s were over. All eight jobs of a pool were held at once, each was bound to its host by a label, and copies had taken up to 17 of a host's 18 GB.
+  Some said that they waited for disk, and the medium jobs only "for a free slot", for up to two minutes. We did not trace that.
+- The run outside was too short for so much steal: it lost 0.5 to 4.5%, and makes single jobs' figures uncertain by 2 points.
