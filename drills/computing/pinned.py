@@ -56,7 +56,8 @@ def run_rows(names: Sequence[str], options: Options) -> str:
     dealt = [[list(islice(free, ROWS[name].cores)) for _ in ROWS[name].hosts] for name in names]
     if len(dealt[-1][-1]) < ROWS[names[-1]].cores:
         raise click.ClickException("This machine has too few cores for those rows.")
-    with tempfile.TemporaryDirectory() as folder, ThreadPoolExecutor(len(names)) as threads:
+    scratch = tempfile.TemporaryDirectory(ignore_cleanup_errors=True)  # a late file must not cost the table
+    with scratch as folder, ThreadPoolExecutor(len(names)) as threads:
         pools = (
             _Pool(name, Path(folder, name), f"127.77.{os.getpid() % 250}.{number + 1}", servers, options)
             for number, name in enumerate(names)
