@@ -54,6 +54,14 @@ A key and its certificates are several files. They are first written as one, whi
 What is left needs an enrolled host as well as the backup, and ends with the jobs of the time. The host that runs a job can falsify it anyway. Any other could offer a false save for one, but only after a restore.
 Voiding all receipts, as after a lost disk, would have sent every job with fresh output back to its last save.
 
+## What testing found
+
+On a real local pool of three brokers on two busy cores, the controller had the new key 4 s after the brokers started, and the hosts 1 s later. The jobs kept their instances. **It was not tried with more than four hosts.** Each host costs the brokers two more handshakes than a restart does.
+
+- We meant to look for a new key only on OpenSSL's error 20, "no issuer". The error was 19, as a server sends its root too. A node now looks after any failure to verify.
+- A broker that had been forgotten made the others advise `recover --without`, which would have split the pool. They now say that the keys differ.
+- A second tester, with only the manual, broke nothing. But after a long wait for a forgotten broker, the controller came back 13 s after the leader, having backed off to 10 s. It now looks each second, and a host every four.
+
 ## Restores
 
 A backup knows its pool by the first secret. A restore takes the latest keys from the old brokers' folders, since the other nodes trust no earlier ones.
