@@ -28,7 +28,7 @@ The kernel of the machine that runs our tests refuses such programs, even to roo
 
 ## Where it is weaker than `hidepid`
 
-The kernel skips a tracing program that is already running on that core. If the kernel preempts itself, a thread can be stopped inside ours, and the next one on that core goes unchecked. The drill tries that: a poller beside two sleepers lost for 15 s under `preempt=voluntary`, which is Debian's, and **won under `preempt=full`.**
+The kernel skips a tracing program that is already running on that core. If the kernel preempts itself, a thread can be stopped inside ours, and the next one on that core goes unchecked. The drill tries that: a poller beside two sleepers lost for 15 s under `preempt=voluntary`, which is Debian's, and **won under `preempt=full`,** 20 times in 20.
 Only a security module's kind of program is spared this, so the cure is a licence that the kernel accepts for that one program, and `bpf` among the modules that the machine boots with.
 
 A stranger who keeps the folders of 32,768 of jobs' ended processes open fills the table, after which new ones show.

@@ -15,7 +15,10 @@ range with `PR_SET_MM` takes code in each process after its start, which a polle
 A process that was undumpable, in user and pid namespaces of its own, still showed its arguments to another user. A preloaded library that copies the arguments and blanks the originals
 lost to another user's polling in 100 starts of 100. It would also miss static programs, and break `pgrep` within the job.
 
-**Test.** `tests/runtime/test_open_bugs_of_sandboxes.py`.
+**Test.** `tests/runtime/test_open_bugs_of_sandboxes.py`, outside the service.
+
+The race under the service has no test in the suite. It needs root, a kernel that takes our programs, and a switch of the whole machine to `preempt=full`, so only an emulated machine of our own can show it, in over ten minutes.
+Its strict expected failure is in `drills.host_image FOLDER hidden`, which fails unless the racer wins 20 times in 20. It did so on Debian 13's 6.12. The racer cannot choose where it is preempted, but each race has 15 s and thousands of tries.
 
 ## In 0.5.0
 
