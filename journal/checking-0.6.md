@@ -14,9 +14,9 @@ Real processes, two pools at work at a time on eight cores, while the machine's 
 | 8f5ffb14 | Yes | `restore-f0639de`, `upgrade-0.3.0` |
 | 705eefdf | Yes | `restore` |
 | 9fc630f3, with bb74b843 and 131991df | Yes | `restore-0.5.1`, `upgrade-0.5.1`, `restore-0.5.0`, `restore-unsalvaged`, `reinstall`, `halt-and-recover` |
-| 705eefdf, with bb74b843 | Yes | `restore-0.4.0` |
 | 4b60b9fd | Yes | `restore-twice` |
-| 597c446a, with those two | No | `grow`, `move-one`, `move-three`, `replace-gone`, `wipe-in-turn`, `old-disk`, `first-of-two-wiped`, `first-of-two-gone`, `cold-start`, `cold-start-without`, `copied-folder`, `halt-and-put-back`, `shut-out`, `rekey`, `restore-0.3.0`, `upgrade-0.5.0`, `upgrade-0.4.0`, `upgrade-f0639de` |
+| 724b7908 | Yes | `restore-0.4.0`, with the seed that had failed, and `rekey` |
+| 597c446a, with those two | No | `grow`, `move-one`, `move-three`, `replace-gone`, `wipe-in-turn`, `old-disk`, `first-of-two-wiped`, `first-of-two-gone`, `cold-start`, `cold-start-without`, `copied-folder`, `halt-and-put-back`, `shut-out`, `restore-0.3.0`, `upgrade-0.5.0`, `upgrade-0.4.0`, `upgrade-f0639de` |
 
 Two runs failed first:
 
@@ -39,9 +39,9 @@ A pool of six hosts was restored twice, from a copy of one backup or from a late
 | A VM | One runs throughout. A guest cannot be told when to end, so another is held at its first save, and ends on an upgraded host. |
 | A queue that outlasts the upgrade by more than luck | 632 jobs wait for a drained lab. |
 | A draft that is used | Its host is killed under the new controller, and it must resume from the old hosts' draft. |
-| A draft that comes for certain | With 200 kB of changes, saves only just missed the budget for writes, so the plan wavered and saved each draft at once. That was the "want of a draft" of 0.5.1. With 8 MB, the first came after 104 to 191 s in every run. |
+| A draft that comes for certain | With 200 kB of changes, saves only just missed the budget for writes, and one traced job went back to saves after its first draft. That is likely the "want of a draft" of 0.5.1. With 8 MB, the first came after 104 to 191 s in every run. |
 
-So changed, it passed on 2f9bba08, with 152 jobs, the 500 of an array and 200 of the backlog. Two earlier runs had stopped at mistakes in the new steps.
+So changed, it passed on 2f9bba08, with 152 jobs, the 500 of an array and 200 of the backlog. Two earlier runs had stopped at mistakes in the new steps. With `--hosts-first` it passed on 3170c7bf.
 A pool of 0.5.1 with three brokers is in the fixtures. One with a single broker is not: `make_pool.py` got no blob into its vault's log.
 
 Not checked: an upgrade of the package or under systemd, and a VM under KVM.
