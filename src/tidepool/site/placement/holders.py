@@ -95,9 +95,8 @@ class HolderPlacement:
         def will_do(host: Host) -> bool:
             return self._could_restore(job, host, runner) and self._takes_unworn(job, runner, host)
 
-        return self._best_holder(
-            job, runner, beside, tiers_of_labs(self._state, job, runner, taken, Place.RUNNERS_POWER), will_do
-        )
+        tiers = tiers_of_labs(self._state, job, runner, taken, Place.RUNNERS_POWER)
+        return self._best_holder(job, runner, beside, tiers, will_do, implies_resume=True)
 
     def holder_sooner(self, job: Job, runner: Host | None, beside: Sequence[Host], than: Host) -> Host | None:
         """One on this campus, whose lab would have the whole copy before the queue for that host's ends."""
@@ -120,6 +119,8 @@ class HolderPlacement:
         beside: Sequence[Host],
         tiers: Iterator[list[Lab]],
         will_do: Callable[[Host], bool],
+        *,
+        implies_resume: bool = False,  # which is dear to ask of every host of a full campus
     ) -> Host | None:
         def can_resume(host: Host) -> bool:
             return job.could_run_on(host) and will_do(host)
@@ -129,7 +130,7 @@ class HolderPlacement:
 
         state = self._state
         # Whole labs may lack its flavour or platform.
-        tests = (can_resume, will_do) if job.spec.flavour or job.platform else (will_do,)
+        tests = (will_do if implies_resume else can_resume, will_do) if job.spec.flavour or job.platform else (will_do,)
         returned = [host for host in state.present.get(job.id, ()) if host.has_base(job.id)]
         for labs in tiers:
             for test in tests:
