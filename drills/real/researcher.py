@@ -62,7 +62,7 @@ class Researchers:
         """The run's jobs may be shared out among so many `processes`."""
         self._processes = processes
         self.jobs: list[Job] = []
-        self.unfinished = 0
+        self.unfinished = self._watched = 0
         self._command = command
         self._apis = apis
         self._record = record
@@ -83,6 +83,7 @@ class Researchers:
         jobs = {id: Job(id, batch, task, api) for id, task in zip(ids, batch.tasks, strict=True)}
         self.jobs += jobs.values()
         unfollowed = dict(jobs)
+        self._watched += len(jobs)
         async with asyncio.TaskGroup() as followers:
             while not all(job.is_over for job in jobs.values()):
                 sent = time.time()
@@ -91,10 +92,13 @@ class Researchers:
                 for view in views:
                     if not jobs[view["id"]].is_over:
                         self._note(jobs[view["id"]], sent, view)
-                pause = max(_SAMPLE_SECONDS, self._processes * self.unfinished / _JOB_SAMPLES_A_SECOND)
+                # An array is read whole until its last job ends, which swamps the leader of a large run.
+                sampled = self._processes * self._watched if self._processes > 1 else self.unfinished
+                pause = max(_SAMPLE_SECONDS, sampled / _JOB_SAMPLES_A_SECOND)
                 for job in [job for job in unfollowed.values() if self._is_time_to_follow(job)]:
                     followers.create_task(self._follow(unfollowed.pop(job.id)))
                 await asyncio.sleep(pause)
+            self._watched -= len(jobs)
             for job in unfollowed.values():
                 followers.create_task(self._follow(job))
 
