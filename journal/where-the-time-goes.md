@@ -146,3 +146,5 @@ Both runs were ended early, and both clients fell so far behind that most answer
 One such stall was found after the second run began, and is mended but was not run at this size. When every host said that it would reboot, planning replicas searched a whole campus for each of thousands of jobs. The biggest controller stood for 14 s, and lost its campus to its deputy.
 
 Real jobs have 50 times the bytes and save every few minutes, so their controllers would have a fraction of these transfers a second. A lab's loss brings them just as many decisions at once.
+
+## The third round of changes

@@ -95,3 +95,6 @@ The bound of 34 MiB was half of what the restore's checkpoint leaves of its `dis
 A new job can still overtake one whose files would not fit at all. Only an idle slot could prevent that.
 
 98002603 passes since [restores may change labs and hazards count setbacks](../pacing-by-setbacks.md), probably only as its course has changed. 146021559 fails before and after, and is the expected failure now.
+
+146021559 passes since [a restore that queues for another campus may come home](../where-the-time-goes.md#the-third-round-of-changes), or only as its course has changed. So do the three other seeds above that were open.
+The expected failure is now scripted, in `tests/site/test_site_open_bugs.py`: small saves that come later keep a large first one waiting, since bands do not age.

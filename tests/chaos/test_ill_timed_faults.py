@@ -65,14 +65,20 @@ def test_the_promises_hold(seed):
 
 @pytest.mark.parametrize(
     "seed",
-    [98000036, 98000124, 98001428, 98001979, 98002603, 98002825, 99000225, 99006427, 99009467, 99009961],
+    [
+        98000036,
+        98000124,
+        98001428,
+        98001979,
+        98002603,
+        98002825,
+        99000225,
+        99006427,
+        99009467,
+        99009961,
+        146021559,
+    ],
 )
 def test_a_crowded_seed_that_once_failed(seed):
     result = run_seed(seed, networks=True, snapshots=True, crowd=True, ill_timed=True)
     assert not result.promise, result.how
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="6407: large copies queue on a full link")
-@pytest.mark.parametrize("seed", [146021559])
-def test_a_crowded_seed_that_still_fails(seed):
-    test_a_crowded_seed_that_once_failed(seed)

@@ -130,7 +130,11 @@ class HolderPlacement:
 
         state = self._state
         # Whole labs may lack its flavour or platform.
-        tests = (will_do if implies_resume else can_resume, will_do) if job.spec.flavour or job.platform else (will_do,)
+        tests = (
+            (will_do if implies_resume else can_resume, will_do)
+            if job.spec.flavour or job.platform
+            else (will_do,)
+        )
         returned = [host for host in state.present.get(job.id, ()) if host.has_base(job.id)]
         for labs in tiers:
             for test in tests:
