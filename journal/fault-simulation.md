@@ -206,3 +206,32 @@ A late host can bring the first lab that is not erased (9200084). And an old hos
 The last 260, on the code with every fix, pass. The 10,000 that were wanted would take about four hours of one core.
 
 The mutant `a_line_outlasts_a_save` was caught as soon as a host was told, and so never reached the ledger's check of rule 6. A second now keeps the line from the hosts, and does.
+
+## Ten thousand seeds for 0.6.0
+
+Seeds from 110000000 on ran once each, in blocks of ten over twenty mixes of the seven modes below. Every mix had a reboot, sharing or a cut-off in it. The code moved on between the runs, as faults were mended.
+
+| Mode | `--reboots` | `--sharing` | `--cut-offs` | `--dear-writes` | `--networks` | `--old-hosts` | `--crowd` |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| Share of the seeds, % | 70 | 55 | 60 | 50 | 40 | 25 | 10 |
+
+RUNS
+
+None lost a saved checkpoint or gave a wrong answer. Each failure was traced, and each fix has a scripted test that fails without it.
+
+| Seed | Check | What happened | Fix |
+|---|---|---|---|
+| 110000699, 110005732 | The duty to start; a stall | A job kept away from the one host that could settle its fate | [9700](bugs/9700-a-mended-host-ranks-last.md) |
+| 110001543 | A stall | A rebooting host stayed until the others were back. It headed the list of those that were due, which was pruned only from its head, so a revoked host counted as due for ten minutes. | One that stays goes to the end of the list. |
+| 110003856 | Nothing is left | A reclaim turned away a draft that was all that a host had of a job. It kept an empty entry, and beat as a busy host for good. | The entry goes. |
+| 110004226 | Rule 5 | A reclaimed host was told a second time to write a draft, and dropped it while it was writing it. It had not vouched for it, and two others had the save. | A write that has begun is finished. |
+| 110007079 | The duty to start | An old ledger had lost only an enrolment | **Open:** [9725](bugs/9725-a-lost-enrolment-goes-unseen.md) |
+| 110009302 | The duty to start | A job's end was saved as a cut began, and the answer was lost. Its host parked the end again, and the ledger refused that capture every second, for good. | A saved end outranks a parked one. |
+| 110009350 | A stall | A job reached its time limit in a cut, with a capture that carried output. The upload of its end took that to the vault, so nothing was left to hand in, and no receipts were ever shown. The job stayed `finishing`. | A host shows receipts for as long as it lists such a capture. |
+| 110009750 | Rule 10 | The check's fault. It took a trial's time limit from the last line that any host was told, and another lone controller had dropped that trial. | It takes the last line that has the trial. |
+
+The 30 that failed before were not run again. Only 17 were recorded, without their modes, and a seed replays only against the same code.
+
+**A seed takes 1.1 s of CPU,** so a core runs 55 a minute, and not the 40 that we had thought. There is no hot spot to remove. In a sampled profile no function had over 2.4%, the controller's own core had 35%, and the collector 4%.
+
+**What these seeds cannot see is lost work.** [9720](bugs/9720-a-save-in-flight-discards-a-cut-off-line.md) and [9721](bugs/9721-a-pause-drops-a-trial.md) each threw hours away, and broke no check. Both were found by following single jobs.
