@@ -3,6 +3,7 @@
 It believes no report. It knows what is on every disk, and what every instance began with and printed.
 """
 
+import dataclasses
 from collections import Counter, defaultdict
 from math import inf
 
@@ -477,7 +478,10 @@ class Oracle:
             if name not in (run.machine.desktop.name, runner.machine.desktop.name)
         }
         require(len(labs) >= 2, "P1", f"{job} was saved with no two labs besides its runner")
-        require(self._world.layout.can_keep(labs), "P1", f"{job} was saved only in erased labs")
+        layout, machines = self._world.layout, self._world.machines
+        left = tuple(each for each in layout.desktops if not machines[each.name].is_revoked)
+        can_keep = dataclasses.replace(layout, desktops=left).can_keep(labs)
+        require(can_keep, "P1", f"{job} was saved only in erased labs")
         self._named[key].add(runner.machine.desktop.name)
         self._faults[job].clear()
         if new.saved and new.saved.ran_seconds > RAN_WELL_SECONDS:

@@ -138,6 +138,14 @@ def test_no_job_has_both_copies_in_erased_labs_unless_the_pool_has_no_others():
     new_pool("abcd").saved_job()
 
 
+def test_erased_labs_will_do_once_every_other_labs_hosts_are_revoked():
+    pool = new_pool("abc")
+    for name in ("north-d1", "north-d2"):
+        pool.machines[name].is_revoked = True
+        pool.call(lambda core, name=name: core.members.revoke(name))
+    pool.saved_job()
+
+
 def test_jobs_and_copies_leave_an_erased_lab_before_a_declared_restart():
     plan = CampusPlan("north", labs=(LabPlan("north-a", erased=True),), restarts_at=500)
     pool = Pool(grid("north", 4, 2), (plan,), evacuate_seconds=200.0, **AS_GOOD)

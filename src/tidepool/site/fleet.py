@@ -328,7 +328,7 @@ class Fleet:
             lab.power = plans.lab(lab.name).power
             for host in lab.hosts:
                 self._set_budgets(host)
-        self._mark_erased_labs()
+        self.mark_erased_labs()
         changed = [host for host in self.hosts.values() if host.drained != self._is_drained(host)]
         for host in changed:
             host.drained = not host.drained
@@ -374,10 +374,11 @@ class Fleet:
         plan = self.plans.campus(campus)
         return plan.relay_link or max(plan.host_link, self.plans.uplink_budget(campus))
 
-    def _mark_erased_labs(self) -> None:
+    def mark_erased_labs(self) -> None:
         for lab in self.labs.values():
             lab.is_erased = self.plans.lab(lab.name).erased
-        has_others = not all(lab.is_erased for lab in self.labs.values())
+        others = (lab for lab in self.labs.values() if not lab.is_erased)
+        has_others = any(not lab.hosts or not all(host.is_revoked for host in lab.hosts) for lab in others)
         for lab in self.labs.values():
             lab.is_frail = lab.is_erased and has_others
 
@@ -408,7 +409,7 @@ class Fleet:
             link = Duplex(name, self.plans.lab_budget(campus, name))
             self.labs[name] = lab = Lab(name, campus, link, self.uplink_of(campus))
             lab.power = self.plans.lab(name).power
-            self._mark_erased_labs()
+            self.mark_erased_labs()
             (self.home_labs if campus == self.campus else self.other_labs).append(lab)
             if campus != self.campus:
                 self.other_campuses.setdefault(campus, Campus(campus, lab.uplink)).labs.append(lab)
