@@ -215,7 +215,11 @@ Seeds from 110000000 on ran once each, in blocks of ten over twenty mixes of the
 |---|--:|--:|--:|--:|--:|--:|--:|
 | Share of the seeds, % | 70 | 55 | 60 | 50 | 40 | 25 | 10 |
 
-RUNS
+| Code | Seeds | Failed |
+|---|--:|--:|
+| 8f5ffb14 | 5,000 | 4 |
+| With the fixes of those | 2,789 | 2 |
+| 5741df3d, with a new order of the controller's work | 2,312 | 3 |
 
 None lost a saved checkpoint or gave a wrong answer. Each failure was traced, and each fix has a scripted test that fails without it.
 
@@ -229,6 +233,7 @@ None lost a saved checkpoint or gave a wrong answer. Each failure was traced, an
 | 110009302 | The duty to start | A job's end was saved as a cut began, and the answer was lost. Its host parked the end again, and the ledger refused that capture every second, for good. | A saved end outranks a parked one. |
 | 110009350 | A stall | A job reached its time limit in a cut, with a capture that carried output. The upload of its end took that to the vault, so nothing was left to hand in, and no receipts were ever shown. The job stayed `finishing`. | A host shows receipts for as long as it lists such a capture. |
 | 110009750 | Rule 10 | The check's fault. It took a trial's time limit from the last line that any host was told, and another lone controller had dropped that trial. | It takes the last line that has the trial. |
+| 110010711 | Repair | Every host of the only lab that is not erased had been revoked. That lab still counted, so no two of the others would do, for a repair or for any save. | A lab whose hosts are all revoked does not count, here or in the check of P1. |
 
 The 30 that failed before were not run again. Only 17 were recorded, without their modes, and a seed replays only against the same code.
 
