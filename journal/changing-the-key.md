@@ -56,7 +56,7 @@ Voiding all receipts, as after a lost disk, would have sent every job with fresh
 
 ## What testing found
 
-On a real local pool of three brokers on two busy cores, the controller had the new key 4 s after the brokers started, and the hosts 1 s later. The jobs kept their instances. **It was not tried with more than four hosts.** Each host costs the brokers two more handshakes than a restart does.
+On a real local pool of three brokers on two busy cores, the controller had the new key 4 s after the brokers started, and the hosts 1 s later. The jobs kept their instances. With one broker and 24 hosts that each ran a job, all had it in 4.5 s, and no job moved. **No larger pool was tried.** Each host costs the brokers two more handshakes than a restart does.
 
 - We meant to look for a new key only on OpenSSL's error 20, "no issuer". The error was 19, as a server sends its root too. A node now looks after any failure to verify.
 - A broker that had been forgotten made the others advise `recover --without`, which would have split the pool. They now say that the keys differ.

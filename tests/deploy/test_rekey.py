@@ -10,6 +10,7 @@ import pytest
 from tests.broker_core.harness import refused
 from tidepool.broker import rekey
 from tidepool.broker.peers import Roster
+from tidepool.cli.login import _require_replaceable
 from tidepool.client import ClientConfig
 from tidepool.client.deployment import init_pool
 from tidepool.config.node_file import NodeFile
@@ -118,3 +119,10 @@ def test_a_context_that_has_given_way_trusts_only_the_new_authority(tmp_path):
         shake_hands(dialler, old)
     with pytest.raises(ssl.SSLError):
         incoming.write(b"more")
+
+
+def test_login_replaces_a_file_of_the_pools_former_key_and_not_another_pools(tmp_path):
+    broker, other = found(tmp_path / "ours"), found(tmp_path / "other")
+    old = ClientConfig.load(file := broker.path / "admin.toml")
+    _require_replaceable(file, old, rekey.new_keys(broker).authority)
+    refused(Code.CONFLICT, _require_replaceable, file, old, other.pool_keys().authority)
