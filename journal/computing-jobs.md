@@ -150,3 +150,27 @@ Real, at 32dae828: `drills.computing pinned three --daily-writes 80GB --outside 
 
 Every job was then restored, exactly. The heavy job was not saved within the window, so its figure is too low, and two jobs with no whole cycle make this no more than a first look.
 What was lost is about what the agents used, though only three captures fell in the window, with 2.9 s of pauses. What else they did was not profiled.
+
+## Three hosts of two cores: 0.5.1 beside 0.6.0
+Real: 7b7da0f5 and 4bb64690's product, by `drills.computing pinned six --outside 10 --warm-up 110 --seconds 540 --restore 60`, with the default budget of writes. The machine was a VM of 32 cores that ran nothing else, and had no steal.
+Three runs of each in turn would have left six minutes a run, which holds no whole cycle. So the versions ran side by side three times, on seven cores each, and changed cores for the second. They shared one disk, which is why the row has six jobs and not the eight of `mix`.
+
+| Expected lost time, % | 0.5.1: first run | Third | 0.6.0: first | Second | Third | Floor |
+|---|---|---|---|---|---|--:|
+| Light | 2.33, 3.01, 2.98 | 2.34, 1.47, 1.82 | 0.94, 0.88, 1.42 | 0.97, 1.16, 1.15 | 1.13, 1.12, 1.01 | 0.32 |
+| Medium | 2.06, 2.30 | 1.49, 2.56 | 1.71, 2.08 | 1.35, 1.95 | 1.75, 1.78 | 0.76 |
+| Heavy | 2.63 | 2.37 | 2.41 | 1.93 | 1.73 | 1.66 |
+| **Weighted 45, 30 and 25%** (target 1) | 2.56 | 2.04 | **1.66** | **1.47** | **1.45** | 0.79 |
+| An agent, % of a core | 2.4 to 3.3 | 1.6 to 2.4 | 1.5 to 1.6 | 1.3 to 1.7 | 1.4 to 1.9 | |
+| Age of the checkpoint, s | 144 to 282 | 163 to 271 | 137 to 289 | 132 to 269 | 136 to 270 | |
+| Jobs with a whole cycle | 2 | 1 | 4 | 4 | 4 | |
+| Restores that ended in their 60 s, all exactly | 3 | 3 | 2 | 2 | 1 | |
+
+The floor is the least of C / T + 7.3% an hour × T / 2 + 0.05 points over all intervals T. C is 0.1 s, and [the roofline's](save-roofline.md) 3 CPU s for each GB that changes in T. With no core to spare, all of C is lost.
+
+- **Of the plain mean, 1.47, the agents are 0.75 points, and work at risk with restores 0.42.** The other 0.3 are pauses and the kernel's work, which were not told apart.
+- **The miss is the cost of a byte.** At the 5.6 s a GB that the simulator charges for noise, and 0.3 s a save, the same sum gives 1.16% at best. So no interval reaches 1%, and a save must come within about 1.5 times its roofline.
+- **The simulator agrees:** `drills.simulator.truth` gives 1.52% for this window. Over four hours it gives 1.31%, as checkpoints grow older and the agents quieter.
+- The heavy job had no whole cycle. Its figure holds its second save, and an age that is too low.
+- A minute was too short to hold and restore six jobs at once: a link's budget takes 34 s for one copy. No restore was wrong.
+- 0.5.1's second table was lost, as the drill failed to remove its folder before it printed. That is mended.

@@ -126,11 +126,51 @@ Of 155 snapshots of such pipelines, nine caught a lead with that file open, and 
 
 ### What stands in the way
 
-- **The quiet VM's 80% is not traced.** Three designs of the trip have lost the same there, and it is what the three programs would lose if they ran in turn. So the cause is probably where the scheduler puts them.
+- **The quiet VM's 80% was not traced then:** see [below](#where-the-scheduler-put-them). Three designs of the trip have lost the same there, and it is what the three programs would lose if they ran in turn. So the cause is probably where the scheduler puts them.
   That VM's kernel has a setting for packing tasks onto cores. One suspect is that process 1 runs at nice 0 beside a job at 19: a new task's first estimate of its use is its share of the group's weight, so it may look small enough to pack.
   With the listener at nice 19, nothing changed on the busy VM. On a quiet one, `drills.bench.slowdown --only pipeline --only brief`, with and without `--same-priority`, would tell.
 - **10% is out of this design's reach in CPU time.** It takes a loader and a C library that are rewritten beforehand, which we put at 55 µs. A 32-bit or a traced program would then read other bytes from those files.
 - **`stat`:** in Python's loop the filter takes 2.2 points more than in a fresh job, and the shim 3.2. The first cannot go.
+
+## Where the scheduler put them
+
+`experiments.placing_programs` traces the scheduler, and times variants of the trip. It ran on quiet EPYC VMs, whose Linux 6.18 has that setting for packing. We left it as it was, so a stock kernel may place programs otherwise.
+
+| One turn of the pipeline on four cores, µs | Elapsed | `sed`, `sort` and `wc`: on a core | Waiting for one | Process 1: on a core; waiting |
+|---|--:|--:|--:|--:|
+| Outside | 2,060 | 3,820 | 220 | |
+| A fresh job | 1,940 | 3,680 | 340 | |
+| Restored | 3,680 | 5,280 | 1,440 | 395; 423 |
+| Restored, with no waking on one core | 2,640 | 4,060 | 1,070 | 260; 134 |
+
+These are single traces of 300 turns, and the VM's speed may have differed by a third between them. **The suspicion was right.** In the turn that we read, the three programs ran in turn on one core, beside idle ones. An answer woke its caller on process 1's core.
+Process 1 was to move to the caller's first, but only if that call had been waiting when it looked. But the last caller had pushed it off its core, and the next call probably came just after its look. Idle cores did not take the programs over.
+
+Whole runs of a second each ranged from 0 to 108% for one variant, and told nothing. So the sandboxes now stay up, and take 60 shuffled turns of 15 pipelines. Cells are medians, in % over the run outside, with quartiles about 5 to 12 points to each side.
+
+| The trip | 32 idle cores | 8 | 4 | 4, of which 3 are busy | `sort` alone: 4 idle | 3 of 4 busy |
+|---|--:|--:|--:|--:|--:|--:|
+| None: a fresh job | 3 | 3 | 8 | 6 | 1 | 0 |
+| Before: both wake on one core, and process 1 moves to a queued caller's | 46 | 50 | 53 | 21 | 28 | 24 |
+| That, with the job at nice 0 | 43 | 44 | 54 | 21 | 29 | |
+| It moves to every caller's core | 35 | 35 | 45 | 30 | 31 | |
+| It reads the caller's core, and wakes it on its own only if they are the same | 30 | 39 | 47 | 22 | 30 | |
+| Neither wakes on one core, as before Linux 6.6 | 31 | 41 | 47 | 21 | 30 | 24 |
+| That, with no yield, and a slice of 0.1 ms for process 1 | 31 | 38 | 47 | 30 | 25 | |
+| **The caller wakes process 1 on its core, and the scheduler places the caller** | 30 | 36 | 50 | 25 | 25 | 24 |
+| That, with no yield | 30 | 37 | 47 | 28 | 29 | |
+
+The last design but one was chosen. It gains 14 to 16 points where cores are plenty, is within the noise elsewhere, and deletes the moving, which is kept in `experiments/joining_callers.patch`. Unlike the plain wake-ups, it gives process 1 a core at once when all others are busy.
+**A wrong guess:** the job's nice 19 has nothing to do with it.
+
+On a pool with four cores, `drills.bench.real_programs slowdown` then gave **71, 64 and 66%,** beside 0.5.1's 83, 73 and 88. The design before gave 76 to 89, on another day.
+
+### What stands in the way now
+
+- **A start costs 0.24 to 0.33 ms, which is 24 to 28% of `sort /dev/null`.** No placing changes that. [The floor](#the-floor) of this design is 12%, and 10% needs a loader that is rewritten beforehand.
+- **With few cores, the rest is waiting.** On four, the shell, three programs and process 1 want five, and a caller's core is often taken while it sleeps. The loss is 30% with 32 cores, 36 with eight and 50 with four.
+- **A pool's job loses 13 to 18% before any restore,** and 0.5.1's as much, where a bare sandbox loses 3 to 8. The same gap is in the figure after a restore. We did not trace it. The benchmark's job also has a parent that wakes every 5 ms.
+- **`stat`:** in 150 turns, a fresh job lost 7.6% and a restored one 13.1, Python's start included. The difference is the 5.4 points that the profile gave to the filter and the shim. A filter that must see the caller's address cannot be cached, so 3% is out of this design's reach.
 
 ## The idle agent
 

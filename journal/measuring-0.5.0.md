@@ -1,6 +1,6 @@
 # Measuring 0.5.0
 
-**The problem.** Lost time of unchanged jobs had not been measured on one machine, and [the target pool's day](full-pool.md) lacked its dearest hours and charged too little CPU. [The manual](../docs/performance.md) has the results. No policy was changed. The simulated misses were [traced later](causes-of-the-misses.md), which overturned two guesses below.
+**The problem.** Lost time of unchanged jobs had not been measured on one machine, and [the target pool's day](full-pool.md) lacked its dearest hours and charged too little CPU. The results are below, and in [the manual](../docs/performance.md) where they have not been measured again. No policy was changed. The simulated misses were [traced later](causes-of-the-misses.md), which overturned two guesses below.
 
 | Figures | Commit | Where they are explained |
 |---|---|---|
@@ -55,6 +55,7 @@ All are of bb86206a, on a VM of 32 cores. The six rows of lost time ran side by 
 |---|---|---|---|---|
 | `small-spare` | 0.25, 0.26 | 0.20, 1.67, 0.19 | 0.39, 0.32, 0.34 | 0.19, 0.19, 0.17 |
 | `small-none` | 0.54, 0.59 | 0.40, 1.91, 0.48 | 0.57, 0.59, 0.57 | 1.35, 1.37, 1.48 |
+| `small-none`, after the fix of [3110](bugs/3110-an-agent-polls-after-a-snapshot.md), in one minute | | | | 0.45, 0.88, 0.40 |
 | `light` | 0.29, 0.39 | 0.32, 1.50, 0.39 | 0.33, 0.34, 0.37 | 0.42, 0.39, 0.41 |
 | `medium` | 0.37, 0.43 | 0.27, 1.25, 0.49 | 0.26, 0.39, 0.44 | 0.44, 0.48, 0.46 |
 | `heavy` | 0.47, 0.53 | 0.34, 0.82, 0.50 | 0.41, 0.52, 0.42 | 0.48, 0.47, 0.31 |
@@ -144,3 +145,44 @@ Tidepool also lost 0.73 points before jobs started, while they were next in line
 
 **A lab of 300 that loses power** was not run again: its median of 324 s is of 7035a488. Its 1,600 jobs have 1.9 TB, and the campus's other 20 labs may take 6.25 GB/s in all.
 If every job must be fetched, smallest first, the median's floor is 38 s and the last job's 300 s. So 20 s needs most jobs to resume where their drafts are. Drafts are instead saved to two disks first, over the same links. That cause was not isolated.
+
+## The manual's tables for 0.5.0
+
+### Unchanged programs
+
+Real.
+
+| Measure | Command | Result | Target |
+|---|---|---|---|
+| Programs with identical output after ten lost hosts | `drills.unchanged` | [34 of 36](unchanged-programs.md#with-nothing-trimmed). Java adds a notice, and one ended after nine. | All |
+| A snapshot's median pause, for 30 MiB | `drills.bench.snapshots` | 48 to **52 ms** | 50 ms |
+| A killed agent's job of 64 MiB, to running again | The same | 0.30 to 0.39 s | 0.6 s |
+| Slowdown between saves, before a restore; after one: computing | `drills.bench.slowdown` | -2.7 to -0.3%; -2.8 to -0.8%. With 16 at once, **1.9%; 2.1%** | 1% |
+
+A first snapshot pauses for longer: up to 17 s on a host with no memory to hold it, and 0.02 to 0.07 s for each GB in each forked worker that shares it. Before Linux 6.7 that is 0.1 s, at every snapshot.
+
+### CPU
+
+Real: three runs of each version, in turn. A save's CPU is the sum over its three hosts, for a job with 2,000 MiB of files.
+
+| Cost | `drills.bench.` | 0.4.0 | 0.5.0 | Target |
+|---|---|---|---|---|
+| A save with 5 MiB changed | `saves light` | 1.4 to 2.6 s | **1.2, 1.3 s** | 1 s |
+| With 150 MiB | `saves scattered` | 5.1 to 8.3 s | **2.6, 3.2 s** | 1.5 s |
+| Each GB, when all has changed | `saves heavy` | Timed out | **6.5, 7.5 s** | 2.5 s |
+| An agent with two jobs, between saves, of a core | `idle_agent` | | **0.42 to 0.54%** | 0.3% |
+
+The first of those runs left no figures for 0.5.0's saves.
+
+### Waits and memory
+
+Real: the medians of three runs of each version, in turn, with the slowest single case in brackets.
+
+| Measure | `drills.bench.` | 0.4.0 | 0.5.0 | Target |
+|---|---|---|---|---|
+| Submit to running, s | `waits start` | 0.09 to 0.11 (1.5) | 0.07 to 0.11 (**0.63**) | 0.25 |
+| An array of 100,000, s | `waits arrays` | 0.13 to 0.17 (3.6) | 0.14 to 0.18 (**3.3**) | 0.5 |
+| `status`, with a million queued, s | The same | 0.12 to 0.18 (0.21) | 0.12 to 0.19 (0.20) | 0.25 |
+| An owner has the CPU back, ms | `owners reclaim` | 24 to 32 (39) | 22 to 30 (32) | 100 |
+
+The slow array is a new pool's first.

@@ -172,3 +172,41 @@ The VM's CPUs waited 111, 22 and 55 s for their host in the old runs, and 54, 1 
 - Every restore was checked, and was right.
 - The idle agent ran beside the cases. Both versions had 25 MiB more than 0.5.0 was found to have, and we did not look into why.
 - The shape of 8 GB was not run. It was to start only with 90 GB of disk to spare.
+
+## Every row of the table
+
+The shapes with many processes or scattered pages, and the slowdowns, were measured again with 4bb64690's product: three runs of two saves, on four cores each of a quiet VM. Only the slowdowns had 0.5.1 beside them.
+The four programs were not run again, and their rows are 8622fbc9's, as above.
+
+| Row | Roofline | 0.6.0 | Target | The cause of a miss |
+|---|--:|--:|--:|---|
+| CPU s for each GB changed | 2.7 to 4.6 | 5.3 to **8.3** | 6 | [Java's packing and fixed costs; PyTorch's bytes on the wire and the disk](cost-of-a-save.md#what-stands-in-the-way) |
+| That, over the best peer's | About 0.3 | 0.44 to **0.69** | 0.5 | The same |
+| CPU s of a save with 1% changed | 0.25 to 0.32 | **1.1 to 1.6** | 1 | [No peak:](cost-of-a-save.md#every-second) 0.26 in the sandbox, 0.3 in Python, 0.15 on each holder |
+| A holder's writes, over what it receives | 1 | 0.91 to 1.05 | 1.1 | |
+| An agent's peak, over its job's | The share that changes | **1.12 to 1.22** | 1.1 | The first pause holds the whole job, beside 130 MiB of the agent's own |
+| Where little changes: first; later | 0.01 | **1.14**; 0.16 | 0.2 | The same |
+| The pause, s: the four programs | 0.04 to 0.06 | 0.13 to **0.53** | 0.25 | Three of them change 40 to 80%, and [reading and holding that](cost-of-a-save.md#every-second) takes PyTorch 0.36 CPU s. Their pauses were not timed step by step. |
+| Plain; scattered | 0.06 | 0.12 to 0.15; 0.31 to 0.37 | 0.25; 0.5 | |
+| 64 forked workers | 0.05, and [0.4](pause-by-shape.md#step-by-step) with their page tables | 0.87 to 1.27 | 1.5 | |
+| 400 processes | 0.02, and 0.45 with CRIU's work for each | **1.48 to 1.78** | 1 | [CRIU's pass, on one thread, is half](pause-by-shape.md#what-stands-in-the-way-of-400-processes) |
+| With 6 GB of cold files | 0.08 | 0.19 to 0.43, and **they are read** afterwards | 0.5, reading none | [Nothing else tells rot from the job's writes](pause-by-shape.md#cold-files-must-still-be-read) |
+| A killed host to computing, s: 1.4 GB | 0.3 to 1.6 | 1.1 to **2.7** | 1.5 | 9 of 12 met it. The two that took 2.7 s were not traced. |
+| 8 GB | About 3, at minimap2's 0.4 a GB | 4.2 | 9 | |
+| Slowdown of `stat` after a restore, % | 2 to 3, for the filter | **8.7, 5.9, 12.2** | 3 | [The filter and the shim](full-speed.md#what-stands-in-the-way-now) |
+| Of brief programs | 12, for this design | **71, 64, 66** | 10 | [0.3 ms a start, and waits for a core](full-speed.md#where-the-scheduler-put-them) |
+| An empty job, ms | 83, if process 1 were free | **126 to 143** | 80 | [Python's start, bubblewrap and the agent](sandbox-start.md#where-131-ms-go) |
+| An idle agent, MiB | 20, for Python with `aiohttp` | 54; 60 after jobs | 60 | |
+
+Before a restore, `stat` lost 1.4, 4.3 and 5.5%, and brief programs 13, 18 and 18. With 0.5.1 they lost -1.8, 2.6 and 5.0, and 15, 19 and 15; after one, 15, 13 and 12, and 83, 73 and 88.
+A save of the workers now takes 3.5 to 4.0 CPU s, where it took 6.8 to 8.7. The first pauses were 1.7 to 3.1 s for them, 2.1 to 2.9 for 400 processes, and 0.53 to 0.75 for scattered pages. They were restored in 3.2 to 3.5, 3.3 to 3.5 and 1.0 to 1.1 s.
+
+| From a tenth of 16 GB: one run of one save, on all cores of a quiet VM | 1.52 GB | 16.0 GB | Times, for 10.6 |
+|---|--:|--:|--:|
+| CPU s until it was first saved whole | 20 | 178 | 8.8 |
+| The longest pause until then, s | 0.29 | 5.2 | **18** |
+| A later save: CPU s; its pause | 0.79; 0.12 | 4.2; 0.70 | 5.4; 5.7 |
+| The agent's peak, over the job's memory | 1.08 | 1.02 | |
+| A killed host to computing again, s | 0.94 | 7.3 | 7.8 |
+
+Both jobs found every word right. The first pause grew faster than the job here, and 6.4 times in [the earlier run](pause-by-shape.md#size). We did not trace the difference.
