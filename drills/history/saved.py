@@ -64,8 +64,8 @@ def _runner_at_commit(run: Evidence, job: str, number: int) -> tuple[str, int]:
 
 def _stored_before_commit(run: Evidence, save: Status) -> set[str]:
     committed = save.view["saved_at"] + _MACHINES_DIFFER_SECONDS
-    notes = run.stored.get(save.job, ())
-    return {each.host for each in notes if each.number == _number(save) and each.at < committed}
+    notes, name = run.stored.get(save.job, ()), (_number(save), run.saver(save.job, _number(save))[1])
+    return {each.host for each in notes if (each.number, each.epoch) == name and each.at < committed}
 
 
 def _span_two_labs(run: Evidence, hosts: set[str]) -> bool:

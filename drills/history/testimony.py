@@ -86,6 +86,7 @@ class Stored(Entry, frozen=True):
     host: str
     job: str
     number: int
+    epoch: int  # a discarded trial's capture may have the same number
 
 
 class Drain(Entry, frozen=True):

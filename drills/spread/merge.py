@@ -37,7 +37,7 @@ def merge(
     (folder / RECORD_FILE).write_bytes(encoder.encode_lines(sorted(events, key=lambda event: event.at)))
     surveys = (note for note in everything if isinstance(note, Survey))
     (folder / _SURVEYS_FILE).write_bytes(encoder.encode_lines(surveys))
-    stored = (Stored(s.host, s.job, s.number, at=s.at) for s in steps if s.what is What.STORED)
+    stored = (Stored(s.host, s.job, s.number, int(s.detail), at=s.at) for s in steps if s.what is What.STORED)
     (folder / _STORED_FILE).write_bytes(encoder.encode_lines(stored))
     (folder / _SPOOLS_FILE).write_bytes(encoder.encode_lines(_printed(everything)))
 

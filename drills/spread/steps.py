@@ -35,7 +35,7 @@ class What(StrEnum):
     CAPTURED = "captured"
     RECEIVING = "receiving"
     RECEIVED = "received"
-    STORED = "stored"  # a whole copy, verified and synced
+    STORED = "stored"  # a whole copy, verified and synced. The detail is its epoch.
     BROKE = "broke"  # a transfer, at either end
     SAVED = "saved"  # as its runner heard
     STOPPED = "stopped"
@@ -81,7 +81,9 @@ class _Diary:
             and each.copy
             and not each.copy.in_memory
         ):
-            self.write(What.STORED, each.job, each.copy.checkpoint.number)
+            self.write(
+                What.STORED, each.job, each.copy.checkpoint.number, detail=str(each.copy.checkpoint.epoch)
+            )
         match each:
             case effects.MakeCandidate(order=order):
                 origin = order.draft or order.record.saved

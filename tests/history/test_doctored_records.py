@@ -205,11 +205,12 @@ def test_a_holder_that_took_over_may_be_named_only_by_an_earlier_read_that_came_
 @pytest.mark.parametrize(
     ("note", "epoch", "is_sound"),
     [
-        (Stored("d1", "1", 2, at=21), 2, True),
-        (Stored("d1", "1", 2, at=21.8), 2, False),
-        (Stored("d1", "1", 1, at=21), 2, False),
-        (Stored("a1", "1", 2, at=21), 2, False),
-        (Stored("d1", "1", 2, at=21), 1, False),
+        (Stored("d1", "1", 2, 1, at=21), 2, True),
+        (Stored("d1", "1", 2, 1, at=21.8), 2, False),
+        (Stored("d1", "1", 1, 1, at=21), 2, False),
+        (Stored("d1", "1", 2, 3, at=21), 2, False),
+        (Stored("a1", "1", 2, 1, at=21), 2, False),
+        (Stored("d1", "1", 2, 1, at=21), 1, False),
     ],
 )
 def test_a_save_that_is_seen_late_counts_the_hosts_that_had_stored_it_in_time(note, epoch, is_sound):
