@@ -47,16 +47,34 @@ The versions took turns, twice, each on a new pool. CPU is the pool's and Snakem
 | After | 12 to 19 | 41 | 28, 32 | 58, 72 |
 
 **The aim is missed, and the whole gained far less than its steps.** Three cores are busy for most of a run, so a wait that is removed was partly another job's turn.
-The later runs also took more CPU after the changes. The looks explain about 4 s of that. The rest was not traced: a run's software took 3 s to send in some traces and 7 to 9 in others, and the drill does not say which it met.
-A pool whose hosts and servers have cores of their own was not tried.
+The later runs also took more CPU after the changes. The next section traces that. A pool whose hosts and servers have cores of their own was not tried.
 
 Wrong guesses: that the tripwires were dear, and that pausing the garbage collector would speed Snakemake's imports. Four pairs took 1.1 to 1.5 s with that, and 1.0 to 1.5 without.
+
+## Where the CPU goes
+
+Each row is a new pool on the same three cores, at a load of 39 to 72 and beside 640 to 890 processes. These are its two later runs, from each process's own counts.
+
+| s | Clock | Snakemake at home | Brokers, vaults and etcd | Agents | Jobs | Idle cores | First run's clock |
+|---|---|---|---|---|---|---|---|
+| Without the first two changes above | 45, 39 | 9.2, 8.6 | 37, 31 | 12, 11 | 22, 21 | 57, 46 | 68 |
+| With them | 47, 39 | 12.7, 12.8 | 48, 41 | 22, 12 | 25, 23 | 32, 28 | 63 |
+| Also with the next two | 35, 37 | 8.1, 8.1 | 33, 34 | 11, 13 | 21, 25 | 32, 30 | 64 |
+| That, with one broker | 37, 26 | 8.4, 7.6 | 5, 4 | 18, 11 | 28, 21 | 48, 34 | 54 |
+
+- **Uploads now take turns at searching `/proc` for writers.** They traded the GIL at each call. That is the fall of 4.6 s at home, and so probably the rise there too, as ends that are seen sooner make more uploads overlap.
+- **A host's download no longer [waits 80 ms for each part](vault-batches.md).** It did not shorten the first run, whose hosts spend 30 s of CPU more than in a later one, on the 11,800 files.
+
+**Three brokers take nearly half of the CPU, and in step with the clock:** 0.8 of a core before the quicker looks, and 0.93 to 1.05 with them. Nearly half of that is etcd's. So the rise was 4 s at home and 5 to 9 in the servers, and any slow run is also a dear one.
+The rest is within the noise: one fixed loop took 0.22 to 0.39 s of CPU before these runs.
+
+**The servers are not why 20 s is missed.** With one broker, two fifths of the cores' time is idle. The five levels wait for each other at about 4 s each, and the first ends only after 7 s, as the software is packed and sent.
+The 11 jobs take 21 s of CPU or more, the agents 11, and Snakemake at home 8. That is 13 s of three cores, if nothing ever waited.
 
 ## What stands in the way
 
 - **Each run sends its software again.** The pool drops an upload with the last job that names it, and a workflow leaves no job. Offering it again at the end might keep it for an hour, but would charge the user's quota for something that no listing shows. Not built. In the quietest run it was 9.4 s of 29.
 - **Each job imports Snakemake,** for 11 to 19 s of CPU in all. Running `shell` rules without it [was turned down](snakemake.md#what-a-job-gets). Leaving out its plugins would save up to 0.3 s, but a workflow's profile may name their options.
 - **Fresh inputs rest for half a second,** in case something still writes them: 2 s over four levels. The plugin knows that those which it fetched are whole, but the upload has no way to be told, and it is a guard.
-- **Uploads search `/proc` for writers at once,** and trade the GIL. With 550 processes, four took 1 s each, and one alone 0.1.
 - **The drill's own servers.** Three idle brokers with etcd took 0.65 of a core there.
 - **Three hosts on one machine.** Each one's reads make the others compare with the disk. Beside a test suite, the machine's mounts also [cost 8 instances in 44 jobs](bugs/9503-mounts-spoil-a-check.md), which ran again.

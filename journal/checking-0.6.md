@@ -52,4 +52,64 @@ Not checked: an upgrade of the package or under systemd, and a VM under KVM.
 
 ## A researcher's campaigns
 
+All real, on three cores, at a load of 25 to 105. Each figure is one run unless it gives several.
+
+### From the manual alone
+
+On 0.6.0 before 9fc630f3, a sweep calibrated a model of runoff for six rivers, twice, on four hosts of two campuses. It had a `requirements.txt`, a table as Excel saves it, rainfall at an address, a colleague's dataset, and a stage that merged the results.
+It asked for 200 MB and needed up to 885. It used `ps`, `ls`, `tail -f`, `edit`, `priority`, `max_running`, mail, a webhook, and in Chromium the page's hold, release, cancel and download. A host and then a campus's hosts were killed.
+
+**Nothing stopped it.** The three jobs that had been restored gave the tables and plots of a run at home, byte for byte. Each hold and end reached the webhook once. About 75 bad addresses, paths and values were tried too.
+
+| What misled | Outcome |
+|---|---|
+| A web folder's address without its slash gave the job the server's page of names. | Refused since 9fc630f3 |
+| `pool:NAME/part` was refused as a bad name in `/data`. | It names the cause. |
+| The page showed an array's peak as "465 MiB of 200 MiB". | It says what each job starts with. |
+| `edit` has no `--max-memory`, and `rerun` no `--time-limit none`. | Left. `--memory`, or a long limit, does the job. |
+| The reason for a hold states the limit twice. | Left |
+
+### A real S3 server
+
+SeaweedFS 4.18 and three brokers, by `drills.bench.remote_data`. The object is deleted before its job starts. In each large run the fetching broker was killed a quarter of the way, then the receiving host, which was also wiped, and then the leader. **Every job read the right bytes.**
+
+| Object | Code | Only reading it, s | `submit` | Again, unchanged | Then until it runs |
+|---|---|--:|--:|--:|--:|
+| 1,000 bytes | 395620d7 | 0.0 | 0.8 | 0.9 | 0.0 |
+| 3 GB, random | 395620d7 | 2.4 | 53 | 0.8 | 71 |
+| 15 GB that pack to a tenth | 39909183 | 36 | 169 | 1.2 | 152 |
+
+**20 GB did not fit.** A broker cannot know that a file will pack, so it wants twice the size, and a user may take three quarters of what is free. With 41 GB left for users, `submit` refused it and said so. It needs 54.
+These runs showed that a host's download [waited 80 ms for each part](vault-batches.md), which 39909183 mends.
+
+### A published workflow
+
+Four rules of `snakemake-workflows/effect-size-estimation`, mostly at f4900f7, ran on its own test settings with both of its conda environments. Its report and one plot were left out. Two pins were loosened and four packages dropped, as the channel at hand lacked them.
+With 20 times the bootstraps, a host was killed under a saved job, and then Snakemake. The next run took the restored job over, and finished.
+The sorted tables and the p-values were those of a run at home. The intervals differed by at most 0.002, and two runs at home by 0.003. A fifth rule, which validates, failed on a line of its own script.
+
+### Wrong answers in the connectors
+
+| Found | Mended |
+|---|---|
+| An `Executor`'s forked calls [lacked their import's native threads](executor-compares.md#what-a-second-reader-found-in-the-forks), and gave wrong answers or hung. | 9fc630f3 |
+| They lost what they printed from C. | 9fc630f3 |
+| Snakemake [took over a job](snakemake.md#a-run-that-is-cut-off) whose input had been rewritten under the same size and time. | 02c4502d |
+
+A rule whose own timer writes its output late was right, and so was a run whose scripts, settings and variables had all changed since the cut. The pause of process 1's garbage collector and the turns of a disk's readers were only read.
+
+### The targets for data
+
+| Measure | Code | Result | Target |
+|---|---|---|---|
+| Four jobs share 1 GB of `data`, on ext4 | 521747c6 | **4.0 GB,** [for the sake of locks](one-copy-of-data.md) | 1.1 GB |
+| 300 KB are added to 1.3 GB of small files | 395620d7 | 17 MB are charged; [441 before](quota-of-what-is-new.md) | What is new |
+| 18 jobs on six hosts of three campuses read 200 MB at an address | 521747c6 | The origin sent it once, and the broker 3.02 times | Once, and once a campus |
+| One small file of a running job of 1 GB | 521747c6 | 0.18 to 0.23 s | 1 s |
+| 11 brief steps | 521747c6 | **35 and 37 s, and 64 on a new pool;** [the causes](brief-steps.md#where-the-cpu-goes) | 20 s |
+
+### Changing the pool's key
+
+On 39909183, from the manual alone, with three brokers and a running job: steps out of order, old and cut copies, a forgotten broker, and a host that was off through two changes. Each mistake was named, the job's output was whole, and old client files were refused. A restore and `login` were not tried.
+
 ## Desktops and keys

@@ -27,7 +27,7 @@ The price is that `submit` must stay up, and that a fetch starts again if its ow
 
 ## Measured
 
-Real pools on four cores of a busy machine, with SeaweedFS 4.18 or a Python server on loopback, and random bytes. Each is one run, unless it gives several. Nothing over 1,000 MB was fetched, so 20 GB is untried.
+Real pools on four cores of a busy machine, with SeaweedFS 4.18 or a Python server on loopback, and random bytes. Each is one run, unless it gives several. [Larger ones](checking-0.6.md#a-real-s3-server) came later.
 
 | What | Result |
 |---|---|
@@ -42,7 +42,7 @@ Real pools on four cores of a busy machine, with SeaweedFS 4.18 or a Python serv
 | The leader is killed while another broker fetches 200 MB | 5.2 s in all, and the origin sent it once |
 | The fetching broker is killed; then the object is replaced, and a host and the leader are killed | `submit` took 6.4 s, and all four jobs read the first bytes |
 
-**The gap.** A fetch is three to four times slower than the disk alone. Two thirds of its CPU is the kernel's, on the one core that a busy vault keeps to. It writes the file, reads it twice, and writes the parts, because an upload's folder is named by a hash that is known only at the end. Writing parts as they arrive, and linking them afterwards, would save about half. That was not built.
+**The gap.** A fetch is three to four times slower than the disk alone. Two thirds of its CPU is the kernel's, on the one core that a busy vault keeps to. It writes the file, reads it twice, and writes the parts, because an upload's folder is named by a hash that is known only at the end. Writing parts as they arrive, and linking them afterwards, would save about half. That was not built. It would also halve the disk that a fetch must find free.
 
 **A second reader's try** found four faults, each now mended and tested.
 

@@ -2,7 +2,7 @@
 
 **The problem.** Four jobs with the same 1 GB of `data` took 4.3 GB on one host, and started 5 s apart. Each has its own folder so that they [share no locks](bugs/4304-jobs-share-locks.md), and the packed parts stayed beside those.
 
-**The target of one copy for all four is missed on ext4,** where they still take one each: 4,001 MB for 1,000 MB of random bytes, against a target of 1.1 GB. In that one run, on a busy machine, they started from 28 to 45 s after `submit`. A lock belongs to an inode, so there one copy means shared locks, unless something is mounted in between.
+**The target of one copy for all four is missed on ext4,** where they still take one each: 4,001 MB for 1,000 MB of random bytes, against a target of 1.1 GB. In that one run, on a busy machine, they started from 28 to 45 s after `submit`. On 521747c6 they were four folders of 1,001 MB and no packed copy, and started after 27 to 41 s. A lock belongs to an inode, so there one copy means shared locks, unless something is mounted in between.
 
 | Option | What came of it |
 |---|---|
