@@ -48,6 +48,69 @@ Not checked: an upgrade of the package or under systemd, and a VM under KVM.
 
 ## The scripts of known bugs, unchanged programs and random states
 
+Real processes on five busy cores, while the machine's load was 45 to 95. **No new fault of the product was found.**
+
+### The scripts
+
+Independent testers left 345 scripts, each of which shows one bug of an earlier release. They are not in this repository.
+
+| Code | Run | Right |
+|---|--:|--:|
+| 705eefdf, with all that show bugs of 0.5.1, and the seven that boot an emulated desktop | 86 | 84 |
+| 822110ba | 128 | 122 |
+
+The other 131 had no time.
+
+Seven show a limit in [the guarantees](../docs/guarantees.md#what-is-not-promised), or a [known issue](../docs/known-issues.md):
+
+| Script | Shows |
+|---|---|
+| `background-guard-exit-85`, `jobs-of-files-succeed-wrongly` | A program that exits with 85 without writing its state repeats its output (209). The second's five other cases are right, or fail aloud. |
+| `unsafe-host-misses-a-kill-and-job-succeeds` | An unsafe host misses a killed worker (201). |
+| `update-of-a-package-fails-a-restored-job`, `rolling-upgrade-fails-job` | A job fails aloud after its host's packages change (2301). |
+| `plain-stop-sends-a-job-back` | SIGSTOP sends a job back to its checkpoint (202). |
+| `known-no-admission-after-power-cut` | 311 |
+
+Fifteen are outdated. That had been judged mostly by reading, so someone who wrote none of the code ran a copy of each, adapted to today's interface, on 705eefdf. **Every copy was right.**
+
+| Script | Why it cannot pass | The copy |
+|---|---|---|
+| `no-inbound`, `nat-campuses` | Its job reports a resumption when its command starts again, which a snapshot never does. | Under `"exit"` and under snapshots; also with a NAT for each host, and with every source rewritten. A broken promise now fails it, where it was only printed. |
+| `most-hard-links`, `resume-splits-linked-pipes`, `agent-cannot-start-on-full-disk`, `no-repair-while-a-save-waits`, `exit-85-is-not-saved` | The same | Under both kinds |
+| `resume-from-old-export` | The same | Under both, the new job began at the very step after the last saved one. |
+| `check-passes-a-later-stage-that-cannot-resume` | Under snapshots that stage does resume. | Under `"exit"`, `check` exits with 4. Under snapshots, given time, all 180 lines match. |
+| `checkpoint-interrupts-io-uring` | Snapshots refuse `io_uring`. | Under `"exit"`, no wait was interrupted in two saves. |
+| `leftover-helper-fails-job`, `helper-with-a-piped-stdin-fails-its-job` | It wants a success although a process must be killed. | `status` named the helper. After a real hour the job failed with `leftovers_killed`, with its output and results and no retry. With `leftovers = "kill"` it succeeded. |
+| `listing-fails-on-linux-6.8` | Its imitation refuses wide positions on the disk too, so the host rightly takes no snapshots. | Only `/dev/shm` refuses them. The job stayed on the disk, and listed 3,000 new files in each of its four folders. No real 6.8 was run. |
+| `upgrade-with-a-queue-stops-all-starts` | It takes any warning for a fault, and skips 0.5.1. | From 0.4.0 through 0.5.1, all 71 jobs ran. The only warnings were true: one disk, and no backup until one was taken. |
+| `restore-misses-a-snapshot-on-old-holders` | Hosts of 0.4.0 are refused. | Holders of 0.5.1 gave the latest save back. |
+
+Two first copies were wrong themselves: one noted its clock only after the snapshot that it came back from, and one did not expect the warning about backups. `slow-holder`, which had failed once on crowded cores, had 10 s at risk and ran again in 3 s.
+
+| Also on 705eefdf | Silent wrong answers |
+|---|---|
+| 13 programs that were wrong as jobs of files, as `"files"` and as `"snapshot"` | Only 209 |
+| The same, exiting with 85 in mid-step | 8. Those and two more are wrong in a loop with no pool. |
+| 28 programs through an `Executor` | Only 6616. Six failed aloud. |
+
+### Unchanged programs
+
+**All 36 had identical output and files,** with the scripts' masks on: 30 on 705eefdf, and the six from conda-forge on 822110ba. **The drill still failed for four,** which ended before their tenth restore.
+
+| Program | Restores | Again on 822110ba, with `--to-the-end` |
+|---|--:|--:|
+| IQ-TREE; JAGS; Ruby | 8; 9; 6 | 8; 6; 9 |
+| MrBayes | 6 | 19 |
+
+The first three compute for only 9 to 18 s here, and should be lengthened. PyTorch took 30 to 45 s from one start to the next, [as before](snapshots-under-faults.md#three-sightings-on-real-pools).
+
+### Random states
+
+Of seeds 610000 to 610999, on 705eefdf, **992 came back exactly, and 8 were declined with a true reason.** Each was run again unsaved, and its descriptors were polled from outside.
+Seven had a reset `SOCK_SEQPACKET` socket with messages to read. One had a FIFO that had ended for one of its two readers, which the guarantees did not list, and now do.
+
+A first try at 20 of those seeds happened to meet an upgrade of the machine's libc. One dump was declined, and two restores were refused aloud, naming that file.
+
 ## The fault simulation
 
 ## A researcher's campaigns

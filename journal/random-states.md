@@ -8,6 +8,7 @@ Its test rehearses and restores each twice, and compares what the processes then
 | 1000 to 1499, before the fix of 5111 | 490 | 9 | 1 |
 | 2000 to 2599 and 3000 to 3419 | 1,010 | 10, all 5112 | 0 |
 | 90000 to 90399, with write marks | 398 | 2, for a socket's error or urgent data | 0 |
+| 610000 to 610999, [for 0.6.0](checking-0.6.md#random-states) | 992 | 7 for a socket's error, and 1 for a FIFO | 0 |
 
 It found bugs 5109, 5111 and 5112. 5111 was a race, which a rehearsal can pass by luck. Seed 2438 is exact only since the generator stopped comparing a new file's inode with a deleted one's.
 
