@@ -4,6 +4,63 @@ The checks shared one machine of 32 cores, each on a few cores of its own. Each 
 
 ## The promises
 
+The checker wrote none of the product's code before this check. Each run was real, on four cores, with the machine's load at 35 to 105.
+**No run gave a wrong answer, lost a save, went behind one, or showed a line twice.** Two faults of the product were found, and both cost only time.
+
+| `promises-*` | Seed | Commit | Faults | Verdict |
+|---|--:|---|--:|---|
+| `islands`, `trials`, `reclaims`, `absences` | 69341751, 862633995, 390135261, 921474737 | 8f5ffb14 | 94 | Held |
+| `reboots` | 90085157 | 8f5ffb14 | 40 | The drill's fault. It stopped an agent 0.5 s after its start, before it had a handler or a job, and called that a crash. All else held. |
+| `reboots --nat 0.5` | 655141438 | 597c446a | 40 | Held |
+| `mayhem --snapshots` | 230134397 | The same | 68 | **One wiped disk stopped the pool:** [9731](bugs/9731-an-unpromoted-seat-counts-as-a-lost-disk.md), fixed. |
+| The same, with the fix | 230134397 | 4a146e29 | 40 | The 5 s were missed, at a load of 105: the drill's own submission took 14.9 s. All its requests then took 2 s or more, and the witness's submissions under 1 s. All else held. The faults' timing differed, so only 9731's own test shows the fix. |
+| `lost-answers`, first form | 141080582, 153868040, 35829143 | | 18 | **The campus protected nothing** in the first two: [9730](bugs/9730-a-replaced-controller-protects-nothing.md), open. The third lost no answer of a job that then died. All else held. |
+| `lost-answers` | 575030161 | With [9720](bugs/9720-a-save-in-flight-discards-a-cut-off-line.md)'s fix | 4 | Held. 8f5ffb14 fails it (349674926). One job still lost its work of the cut: its host died 3 s in, before the unanswered capture had become a draft. |
+| `backlog` | 232745840 | 4a146e29 | 64 | Held |
+| `false-deaths` with a planted stale commit | 190521487 | 4a146e29 | 7 | Caught, as it must be |
+
+None of 51 reclaims and 28 reboots that the checker could judge repeated a step.
+
+### What checks each promise
+
+[The table of 0.5.0](history-checker.md#every-promise-and-what-covers-it) and [that of departures](promises-of-departures.md#what-is-promised-and-what-checks-it) still hold. Every run above checks P1 to P4, reads, work at risk, progress, usage and the vaults' majority. These promises are newer, and no record of clients under faults covers them. Tests were matched by their names.
+
+| Promise | Covered by |
+|---|---|
+| A job that shares a host stops no other, and gives the memory back | The fault simulation's `--sharing`; `acceptance/test_shared_hosts` |
+| Sleeping labs are woken for stranded and waiting jobs | `acceptance/test_sleeping_labs`, the simulator |
+| A job that passes a limit, or is edited, is saved first | `acceptance/test_steering` |
+| Addresses and datasets give a job the same bytes after a restore | `acceptance/test_remote_data` |
+| Encrypted backups, a change of the pool's key, `login` | `acceptance/test_encrypted_backups`, `test_changing_the_key`, `drills.sign_in` |
+| The owner has her CPU and memory back | `drills.bench.reclaims` |
+
+**Not run on 0.6.0,** though a scenario checks them: restricted campuses, dependencies, requests and holds, links' budgets under pressure, damaged and full disks, drains and backups, cold starts, deposed leaders, VMs, jobs that save themselves, the 5 s after a lone failure (`servers`), and the brief's storm, power-off and stampede at their sizes.
+
+**Nobody checks:**
+
+- That a parked job, or any host's copy, outlasts a real loss of power. Kills keep unsynced writes, and `checkpoint/test_copy_power_loss` imitates the disk.
+- That a reclaim or reboot repeats nothing when a harsher fault comes before the next save. The checker leaves those out.
+- The charge for work on a cut-off campus, and P1 to P4 through a real cut of over six minutes.
+- That a relay can read nothing.
+- Anything that takes hours on real processes, such as `daily_writes` and fair shares.
+- Jobs under KVM, arm64, real Windows, macOS and Hyper-V, a desktop that really suspends, and Wake-on-LAN on a real card.
+
+### Changed checks, read by a second reader
+
+| Check | Verdict |
+|---|---|
+| Rule 10, for a capture that parks | Looser: any earlier mishap excused it. It now needs an agent that was told to stop. |
+| Rule 13 and blame, by `Offer.suits` | Looser: the product judged itself. Only an old host's lack of a feature now excuses it. |
+| The duty to save | Looser: a runner below a trial was owed nothing. Both are watched again. 220 fresh seeds pass these three. |
+| `figures.py`, an end that is read late | Looser: it hid any delay over 2 s, even from a client that was waiting. It now needs a large run's client that was not. |
+| `Oracle.dropping`, for old hosts | Sound. A saved checkpoint is never excused, and P1 reads the disks. |
+| `Observer.book_running` | Fair, by reading. It credits work that a connected host still has, as the books open and as they close, and the wait still counts. |
+| The checker's reading of packs, `spools.py`, `researcher.py` | As strict. A large run follows only a twentieth of its jobs' output. |
+| Rule 6 after a lost answer, rule 10's time limit, erased labs once the others are revoked, `_stored_before_commit` | Each allows more, and no more than its promise. The last had to name the epoch too. |
+| The tests and drills that changed after 8f5ffb14 | As strict, but that `test_a_restore_leaves_no_mapping_behind` no longer measures the shim's table |
+
+The last four changes of `src` before 8f5ffb14 were read too, and nothing was found.
+
 ## The procedures and the upgrade
 
 Real processes, two pools at work at a time on eight cores, while the machine's load was 45 to 90. Each etcd had `GOMAXPROCS=2`. The seeds were fresh unless a run is repeated.
