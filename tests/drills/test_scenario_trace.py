@@ -19,7 +19,8 @@ def reference():
 
 @pytest.mark.parametrize("file", sorted(SCENARIOS.glob("*.toml")), ids=lambda file: file.stem)
 def test_every_scenario_has_work_to_submit(file):
-    assert Arrivals(read_scenario(file), seed=1).due(0, 0)
+    scenario = read_scenario(file)
+    assert Arrivals(scenario, seed=1).due(scenario.load.ramp, 0)
 
 
 def test_the_reference_pool_has_its_stated_fleet(reference):
