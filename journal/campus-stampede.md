@@ -12,6 +12,8 @@
 | Stranded | 6, for about 100 s each. Five were the campus's jobs that rewrite all their state. |
 | Answers | All right |
 
+At 680a122e, with seed 482548, 7 of 16 were stranded for 92 s. Five more waited as long for a slot, so the median was 96 s. All 36 answers were right.
+
 ## Why
 
 With 85% gone, a job loses both holders 72 times in 100. A third copy on the campus would make that 61. Only a replica on another campus helps, and only if it is of the saved checkpoint (P2).

@@ -66,7 +66,7 @@ On 3,001 real agents, a class of 60 s came while first saves were queued, and 82
 - **Any upload of 1 MB/s held saving up,** and so did a video call, for all 20 minutes. On a wired link the mark is now a tenth of its speed.
 
 In a second run 544 jobs resumed on their own hosts, and 364 of 2,310 still started over, none with more than 81 s of work.
-A fetch of the capture that outlasted its work had counted as the job's one failed trial, which then ruled out its own host too. That is the likely cause. A late draft may now still be resumed by a host that has it. There was no third run.
+A fetch of the capture that outlasted its work had counted as the job's one failed trial, which then ruled out its own host too. That is the likely cause. A late draft may now still be resumed by a host that has it. In [the third run](where-the-time-goes.md#work-that-was-repeated) none started over.
 
 ## What a reclaimed host does for others
 

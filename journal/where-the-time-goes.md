@@ -15,7 +15,7 @@ Two runs left these open, for a third. Its scripts are first tried on 13 small m
 
 5. Does a reclaim or a reboot still lose or repeat work at this size, after the fixes that followed the second run?
 6. Do the changes that helped a simulated controller help a real one, and does the run reach its end?
-7. Are all answers right when the storm, the power-off and the stampede run under snapshots, with 325 to 427 hosts? One machine of 32 idle cores will do.
+7. Are all answers right when the storm, the power-off and the stampede run under snapshots, with 325 to 427 hosts? Each needs a machine to itself.
 
 ## How it is measured
 
@@ -114,7 +114,7 @@ The first run's 30% is no fair match, as its stuck client saw most ends minutes 
 
 One machine's player ended at 380 s, when the cut's end interrupted a reading of its counters. So its 27 hosts met no later fault, and their later steps are missing. The two now take turns.
 
-## The checker's verdicts
+## The checker's verdicts on those two
 
 Both runs were ended early, and both clients fell so far behind that most answers were judged afterwards, by six processes. **Every answer that was judged was right:** 21,950 and 21,741 of 22,012. No check was changed.
 
@@ -129,7 +129,7 @@ Both runs were ended early, and both clients fell so far behind that most answer
 | Work at risk is shown | Held | 2 doubted | One stood halted for a minute, which the check takes for work. The other was not traced. |
 | A discarded trial is not charged | 4 users | 2 | Not traced. The check allows 3 s an instance, and these jobs print every 10. |
 
-## What stands in the way
+## What stood in the way then
 
 **One core for each campus.** The biggest controller was 91 to 98% busy for 11 of the second run's first 18 minutes. In the first it spent about 10 ms for each transfer. The hosts' machines had two fifths of their CPU left. No single cause is over a quarter:
 
@@ -148,3 +148,113 @@ One such stall was found after the second run began, and is mended but was not r
 Real jobs have 50 times the bytes and save every few minutes, so their controllers would have a fraction of these transfers a second. A lab's loss brings them just as many decisions at once.
 
 ## The third round of changes
+
+The simulator's controllers are instant, so it could show none of that. `drills.bench.busy_controller` keeps each busy for five times the CPU that it really takes, on a third of the biggest campus.
+It gave the real runs' pattern at the first try: a class that takes 75 to 87 s, and kills that wait for the reboot. So the changes were chosen on it.
+
+Simulated, one run each of a seed that was not tuned on, on a busy machine. Each row adds to the one before. Times are a median and a p99, in seconds. Differences of a fifth are noise, and the kills' median jumps between two groups of jobs.
+
+| Change | Saves in the first 6 min | Longest turn | The class | The power-off | The kills | The reboot |
+|---|--:|--:|---|---|---|---|
+| None | 3,118 | 2.4 | 87; 352 | 29; 54 | 70; 160 | 72; 143 |
+| **An agenda.** A job's news is filed once, where each turn had sorted it all. Saves that hold links go before those that queue, a frequent saver before a rare one, and a queued restore's timer behind other restores' news. A job that is parked or halted counts as standing still, though its host is lent again. | **4,690** | 5.2 | **66**; 317 | 21; 49 | 69; 147 | **33**; 131 |
+| A job that may not share cores passes over hosts that have none free, before anything else is weighed | **5,432** | 1.2 | 64; 293 | 15; 49 | 70; 148 | 33; 144 |
+| An offer of slots ends with the turn | 5,384 | **0.33** | 66; 315 | 19; 57 | 142; 149 | 34; 144 |
+| Other campuses' bookings are settled together | 5,345 | 0.28 | 64; 313 | 19; 56 | 144; 149 | 35; 144 |
+| **A move off shared cores yields the link to restores** | 5,317 | 0.23 | 68; 316 | 15; 52 | **47; 74** | 35; 144 |
+
+| Other changes | Their own sign |
+|---|---|
+| A large server leaves what has survived a collection out of the next. It walks everything again only once its memory has doubled and six hours have passed, or the machine is short. That walk still stops it. | With 3.75 million live objects, made in five steps: 1.6 to 2.1 s a collection, then at most 0.3 while they were made and none after |
+| A save that has waited 10 s for a new holder, which was wanted only for its free slot, goes back to the old one | In a scripted pool where that copy never comes, saves stopped, and now go on. It is in the last two rows above. |
+| The search for a holder with a slot asks first whether the host has one. **The third run showed this, and lacks it.** | On a full campus of 1,050 hosts: 3.3 ms a search, then 0.33 |
+
+**Wrong guesses.**
+
+- That a reclaim's last saves wait among first saves on the links. They have a restore's rank there already. They waited in the controller, and then for slots: the class's jobs need more room than the campus has.
+- That the kills waited for the controller. With an idle one they waited as long. When the powered-off lab came back, hundreds of running jobs began to move there from shared cores, with a restore's rank and an earlier place.
+- That settling the links for each booking was waste. Settling them together gained nothing that we could measure, since the same flows must be served either way.
+
+## The third table, at 590967f5
+
+The same scenario and seed, on 119 VMs with 472 cores, of which the hosts had 436. A tenth of their CPU was stolen. It took 294 core-hours. The second table's figure is in brackets.
+
+| Phase | Jobs | Limit | 50% | 90% | Last | One: median; p99 | Computing; sending; waiting for an order; for the ledger, % | Hosts' CPU; disk, % | Why the last were last |
+|---|--:|--:|--:|--:|--:|---|---|---|---|
+| **The whole** | 20,012 | 1,050 | 1,117 (1,095) | 1,246 (1,222) | **1,880** (unfinished) | | | 35, to the end | Not traced. The times fit jobs that started over at the power-off or the kills. |
+| Submission and start | 20,012 | 6, by the CPU | 51 (73) | 129 (126) | 149 (154) | 51; 147 | 3; 0; 97; 1 | 58; 4 | The client had submitted all within a minute. The two biggest controllers were 96% busy. |
+| First saves | 20,000 | 116 | 177 (187) | **496** (339) | **713** (608) | 25; 221 | 5; 21; **72**; 2 | 52; 3 | The biggest controller, which now does everything else first |
+| Later saves, outside faults | 52,900 | 0.2 each | | | | 2.6; 57. From 690 to 775 s: 1.7; 46 (2.6; 37) | 35; 22; 23; 19 | 50; 6 | The same controller |
+| The class | 2,358 | 58 | **65** (77) | 86 (147) | 192 (411) | 65; **121** (247) | 2; 1; **96**; 1 | 45; 3 | Half of the jobs waited until their own hosts were lent again, at 60 s. **None started over** (364). |
+| The cut-off campus's lab | 353 | 14 | **18** (15) | 37 (23) | 77 (33) | 18; 57 (32) | 33; 14; 52; 0 | 46; 2 | The hosts' CPU: the busiest had none left |
+| The failover: each campus's first save | | 2 | 5.7 (4.4) | | **9.1** (10.3) | Sentinels' next saves: 4.3 to **12.6** (3.9 to 27) | | | The term was taken at 1.7 s, the leader led at 3.1, and the deputy had its hosts at 6.7 to 8.5 |
+| 300 hosts lose power | 784 | 15 | **17** (14) | 30 (46) | 66 (81) | 17; **61** (72) | 5; 2; **88**; 5 | 42; 4 | Their controller was 96% busy |
+| 150 are killed and 50 paused | 1,069 | 6 | **18** (28) | 85 (176) | 184 (326) | 18; **101** (322) | 2; 6; **89**; 2 | 53; 6 | The biggest campus's took a median of 80 s, and the next two's 9 and 5. It still had 1,400 jobs on shared cores. |
+| Every host reboots | 19,192 | 71 | **111** (78) | 152 (117) | 183 (216) | 111; 166 (149) | 2; 0; **90**; 8 | 67; 11 | Half of the agents were back after 55 s, and the last after 93. See below. |
+| Results | 21,904 | 0.1 each | | | | 2.4; 70 (1.6; 25) | 0; 85; 0; 15 | 48; 7 | Uploads, while the leader was 70 to 95% busy |
+
+**The run reached its end, and all 22,012 answers were right.** No server was deposed or given up without a fault.
+
+**Table D's last row is still missed:** 17 and 61 s after the power-off, and 18 and 101 s after the kills, against 10 and 60. So are the failover's 5 s. The tails are shorter, but the first saves and the reboot got slower.
+Lost time was 14.7% (12%), and the median job's 13.9% (9%), which is mostly the reboot.
+
+### Work that was repeated
+
+Every line that a host's jobs printed was looked for in the committed output, with none of the checker's excuses.
+
+| After | Jobs that repeated a step | |
+|---|--:|---|
+| The class | **2** of 2,358 | By 80 and 100 s. Their one machine stalled for 20 s before their last captures had left it: [9740](bugs/9740-a-last-capture-on-a-silent-host.md). |
+| The reboot | 0 of 19,192 (114) | Five more stopped printing in the 10 s before it. The one that we followed had just moved. |
+| A move, mostly off shared cores | **555** instances, from 640 to 889 s | By a median of 30 s, and 190 at worst. A job runs on while its saved copy queues. Yielding to restores can only have lengthened that, and the earlier runs did not count it. |
+
+### The checker's verdicts
+
+The client now has six processes. Hosts note each copy that they have stored, and a save that is first seen after a takeover counts those that had it before its commit. No other check was changed.
+
+| Promise | Third | What the hosts' steps show |
+|---|---|---|
+| P2, P3, P4, work at risk, usage, links | Held | |
+| P1: two labs hold each save | Held (58 doubted) | The notes did not yet name a copy's epoch, as they do now |
+| P1: holders have their copies | 3 of 98,358 doubted | In two, later saves had gone to other holders between two statuses. The third's holder came by a repair, after its disk was read. |
+| Departures | Held (114) | It tested 276 of the reclaims and 12,423 of the reboots. Harsher faults excused the rest, and the two jobs above. |
+| **The failover's 5 s** | **Broken** | Real |
+| No healthy job is interrupted | 1 | Its host was taken for lost, on the cut-off campus. Not traced. |
+| A discarded trial is not charged | 37 users | By up to 3% in the eight that we read. The check allows 3 s an instance, and these jobs print every 10. In a rehearsal the excess was 10 s a job. The check was left as it is. |
+
+The client still fell ten minutes behind. It read arrays more often as fewer of their jobs were left, and took the leader to 95%. That is mended, and was not run again.
+
+## The three failures, at 325 to 427 hosts
+
+Real, under snapshots, at 680a122e, on VMs of eight cores and 32 GB. With a namespace and a process of its own for each agent, all three ran out of memory. So they ran by `drills.spread`, whose agents share memory, and **their links were budgeted and not capped.**
+On one machine the power-off and the stampede ran out of memory even so, and were begun again with the same seeds on several. The machines were short of CPU, so the times say little.
+
+| Scenario, seed | Hosts; machines | Jobs | Restores; stranded | Lost time | Answers | The checker |
+|---|---|--:|---|--:|---|---|
+| `promises-storm-snapshots`, 633757 | 325; 1 | 160 | 12; 0 | 11.5% | All right | Held |
+
+[A campus's stampede](campus-stampede.md) was run again too.
+
+## What stands in the way
+
+**Still one core for each campus.** The biggest controller was over 90% busy for 15 of the run's first 20 minutes, while the hosts' machines had half of their CPU left.
+
+| The biggest controller, % of samples | Starts, first saves and the class | The power-off | The kills | The reboot |
+|---|--:|--:|--:|--:|
+| Choosing runners | 12 | 4 | 10 | |
+| Choosing holders | 17 | 5 | 14 | 3 |
+| Of that, the search that is now ten times quicker | 10 | | 12 | |
+| Granting links | 11 | 18 | 10 | 8 |
+| Reporting its load | | | | 9 |
+| All its decisions | 48 | 39 | 41 | 37 |
+
+A fifth of the samples had broken stacks. Of the rest, nearly as much goes to sockets and messages as to decisions. So halving every decision would gain a quarter, and the next real step is to take the hosts' connections into other processes, or to split a large campus.
+
+| Next | The measurement |
+|---|---|
+| After a reboot, jobs wait about a minute once their hosts are back | It was not the controllers alone: the third biggest was 67 to 74% busy, and its jobs took 108 s. The leader was 80 to 90% busy, with no cause over a seventh. Not traced further. |
+| All the jobs on shared cores set out at once when a lab returns | The 555 above. A move should begin its save only when its link is free. |
+| Restores after the kills still wait behind that | 80 s on the biggest campus |
+| A failover rebuilds everything | 3.1 s pass before anyone leads, and 5.4 more until the deputy has its hosts. [A deputy that follows the campus](failover-at-scale.md#what-is-missed) was not built. |
+| The deputy is still the campus with the thinnest uplink | That campus's own first save was the last, at 9.1 s |
+| The leader unpacks an ended job's record twice for each report about it | 18% of its samples while 20,000 jobs ended |

@@ -41,3 +41,4 @@ None keeps the promise, and the shortest has the worst case. So it was not kept.
 
 With 32,000 jobs there were [other causes](../failover-at-scale.md). Some are gone, and the five seconds are still missed there too.
 With 20,000 real jobs, [the surviving controllers' campuses make their first saves after 4 to 6 s](../where-the-time-goes.md#the-second-table-at-9adba06c), and the dead one's after 10. One sampled job took 27.
+In [the third run](../where-the-time-goes.md#the-third-table-at-590967f5) each campus's first save came after 3.9 to 9.1 s, and sampled jobs' after 4.3 to 12.6.

@@ -5,12 +5,16 @@ from msgspec.structs import replace
 
 from drills.chaos.layout import MIB, PLATFORM, Desktop, grid
 from drills.chaos.machine import Machine
+from drills.chaos.peers import Peers
+from drills.chaos.process import sleep
 from drills.chaos.program import Program
 from drills.chaos.rollback import put_back
 from tests.chaos.scripted import LONG, Pool
 from tests.site.test_site_health import endings as endings
 from tests.site.test_site_platforms import OTHER, labs, saved_in
+from tidepool.host.core.events import Lending
 from tidepool.model.fleet import CampusPlan, LabPlan
+from tidepool.model.host_messages import TransferFault
 from tidepool.model.job import Cause, Outcome
 from tidepool.model.views import Member, Role, SubmitRequest, UserRequest
 
@@ -151,3 +155,29 @@ def test_a_large_first_save_is_not_kept_waiting_for_minutes_by_later_small_ones(
     pool.submit(replace(LONG, size=2 * MIB, delta_size=2 * MIB), array=15, checkpoint_every=0.5)
     pool.run(20)
     pool.saved_job(replace(LONG, size=96 * MIB), 120, checkpoint_every=5.0)
+
+
+@pytest.mark.parametrize(
+    "silent_seconds",
+    [0, pytest.param(20, marks=open_bug("bug 9740: a last capture is given up when its host falls silent"))],
+)
+def test_a_reclaimed_job_repeats_nothing_though_its_last_capture_is_held_up(monkeypatch, silent_seconds):
+    pool = Pool(grid("north", 4, 2), imitates_snapshots=True)
+    job = pool.saved_job(checkpoint_every=600.0)
+    pool.run(100)
+    first, receive, until = pool.starts(job)[0], Peers._receive, pool.clock.now + 25
+
+    async def queue(peers, session):
+        while pool.clock.now < until and session.is_current:
+            await sleep(1.0)
+        return await receive(peers, session) if session.is_current else TransferFault.BROKEN
+
+    monkeypatch.setattr(Peers, "_receive", queue)
+    agent, first.machine.is_lent, first.mishap = first.machine.agent, False, "its host was reclaimed"
+    agent.process.run(agent.tell, Lending(False, saves=True))
+    pool.run(3)
+    agent.process.pause()
+    pool.run(silent_seconds)
+    agent.process.resume()
+    pool.run(60)
+    assert pool.starts(job)[-1].began_with == first.lines
