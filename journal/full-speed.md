@@ -169,7 +169,7 @@ On a pool with four cores, `drills.bench.real_programs slowdown` then gave **71,
 
 - **A start costs 0.24 to 0.33 ms, which is 24 to 28% of `sort /dev/null`.** No placing changes that. [The floor](#the-floor) of this design is 12%, and 10% needs a loader that is rewritten beforehand.
 - **With few cores, the rest is waiting.** On four, the shell, three programs and process 1 want five, and a caller's core is often taken while it sleeps. The loss is 30% with 32 cores, 36 with eight and 50 with four.
-- **A pool's job loses 13 to 18% before any restore,** and 0.5.1's as much, where a bare sandbox loses 3 to 8. The same gap is in the figure after a restore. We did not trace it. The benchmark's job also has a parent that wakes every 5 ms.
+- **A pool's job loses 13 to 18% before any restore,** and 0.5.1's as much, where a bare sandbox loses 3 to 8. The same gap is in the figure after a restore. It is not the job's 34 variables, which cost nothing outside, and no agent stood out in a profile. We did not trace it further.
 - **`stat`:** in 150 turns, a fresh job lost 7.6% and a restored one 13.1, Python's start included. The difference is the 5.4 points that the profile gave to the filter and the shim. A filter that must see the caller's address cannot be cached, so 3% is out of this design's reach.
 
 ## The idle agent

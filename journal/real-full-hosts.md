@@ -97,5 +97,5 @@ The machine's figures are over the whole window, and a job's over its whole cycl
 - **Heavy jobs still have no whole cycle,** but for one: they are saved every 20 minutes or more. Their second save, and some jobs' third, fell in the window.
 - **First pauses took 6 to 19 s,** as 2 GB went to a disk of 200 MiB/s for want of memory. Later ones took 0.3 to 2.9 s, and a heavy job's 3 to 8.
 - **18 of the 32 restores were checked, and were exact.** The rest had not begun, or not ended, when their 170 s were over. All eight jobs of a pool were held at once, each was bound to its host by a label, and copies had taken up to 17 of a host's 18 GB.
-  Some said that they waited for disk, and the medium jobs only "for a free slot", for up to two minutes. We did not trace that.
+  Some said that they waited for disk. Most medium jobs said only "for a free slot", for up to two minutes, although their host had one. That was probably disk too, and was not traced.
 - The run outside was too short for so much steal: it lost 0.5 to 4.5%, and makes single jobs' figures uncertain by 2 points.
