@@ -170,6 +170,9 @@ A first try at 20 of those seeds happened to meet an upgrade of the machine's li
 
 ## The fault simulation
 
+12,847 fresh seeds with reboots, sharing and cut-offs ran on six versions of the code, and 14 failed. None lost a save or gave a wrong answer. Four still fail, of which two are among the 1,184 that ran 916ebf7f.
+[Each is listed](fault-simulation.md#ten-thousand-seeds-for-060), and [the simulated targets](misses-of-the-week.md) are at 5741df3d and 530d306a.
+
 ## A researcher's campaigns
 
 All real, on three cores, at a load of 25 to 105. Each figure is one run unless it gives several.

@@ -219,9 +219,11 @@ Seeds from 110000000 on ran once each, in blocks of ten over twenty mixes of the
 |---|--:|--:|
 | 8f5ffb14 | 5,000 | 4 |
 | With the fixes of those | 2,789 | 2 |
-| 5741df3d, with a new order of the controller's work | 2,312 | 3 |
+| 5741df3d, with a new order of the controller's work | 2,300 | 3 |
+| 7e9a1e02 and 724b7908, with the fixes of those | 1,574 | 3 |
+| 916ebf7f, on seeds from 110020000 | 1,184 | 2 |
 
-None lost a saved checkpoint or gave a wrong answer. Each failure was traced, and each fix has a scripted test that fails without it.
+None lost a saved checkpoint or gave a wrong answer. Each fix of the product but the last has a scripted test that fails without it. **Four seeds still fail.**
 
 | Seed | Check | What happened | Fix |
 |---|---|---|---|
@@ -234,6 +236,9 @@ None lost a saved checkpoint or gave a wrong answer. Each failure was traced, an
 | 110009350 | A stall | A job reached its time limit in a cut, with a capture that carried output. The upload of its end took that to the vault, so nothing was left to hand in, and no receipts were ever shown. The job stayed `finishing`. | A host shows receipts for as long as it lists such a capture. |
 | 110009750 | Rule 10 | The check's fault. It took a trial's time limit from the last line that any host was told, and another lone controller had dropped that trial. | It takes the last line that has the trial. |
 | 110010711 | Repair | Every host of the only lab that is not erased had been revoked. That lab still counted, so no two of the others would do, for a repair or for any save. | A lab whose hosts are all revoked does not count, here or in the check of P1. |
+| 110011188, 110020990 | The duties to start and to save | Both are crowded, and a copy of 100 MB had queued for over 100 s | **Open.** They look like [6407](bugs/6407-crowded-seeds-still-fail.md), and were traced no further. |
+| 110020596 | Rule 10 | A job captured out of turn before its time limit, and again when its agent was stopped. The check allows an instance one such capture in all. | **Open.** It is probably the check that is wrong, which was left as it is. |
+| 110011361 | An unexpected error | A controller answered a request for a save while another change to that job was in flight. It contained the error. | It waits for that change. |
 
 The 30 that failed before were not run again. Only 17 were recorded, without their modes, and a seed replays only against the same code.
 

@@ -78,7 +78,7 @@ Seeds 88301 to 88303. Old is f1e9e2f3 with the mended simulator, and new is f634
 So the gain that holds is the 0.17 points of CPU and pauses. That in room is within the noise, and the reboot costs 0.04 more. The median hour's widest gap between campuses is 5 to 7 points, and the worst 34 to 311, which was not traced.
 Slices so short say nothing of the worst host's writes in a day. The stranded restores were not traced either.
 In one slice of new's first seed, the broker again and again refused two jobs' changes as *not the next checkpoint*. It is the slice of the campus's power cut, and shows again at f6349f5e from hour 56 to 60, after four of warm-up: 196 times for each.
-Both jobs had resumed on another campus, and were being rescued for 40 s just as their own came back. The cause is not known.
+Both jobs had resumed on another campus, and were being rescued for 40 s just as their own came back. [It has since been traced](misses-of-the-week.md#what-the-fixes-gained).
 
 | The target pool's twin, whole days | Old | New | Target |
 |---|---|---|---|

@@ -1,8 +1,8 @@
 # 9722: a few jobs a week start over
 
-State: open. It costs seconds, and no answer.
+State: open. It costs minutes, and no answer.
 
-**Found by** the teaching week's twin, where 2 to 7 of some 4,500 jobs a week start over. The target is none. Each had nothing saved, and no saved checkpoint was lost.
+**Found by** the teaching week's twin, where 1 to 7 of some 4,500 jobs a week start over. The target is none. None had anything saved. With 0.6.0 none had over 184 s of work, but one run just before it had a job that lost 2,000 s at the reboot, which was not traced.
 
 **Cause.** A job has nothing off its host until its first capture, at 20 s, has been sent.
 

@@ -91,7 +91,8 @@ class Running:
         ):
             self._end(job, placement, runner, instance, ending)
         elif asked and self._state.detector.verdict(runner) is not Verdict.UNKNOWN:
-            self._state.change(job, SaveAnswer(requests.is_met(job, asked)))
+            if not job.changing:  # a rescue that came to nothing may have named new holders
+                self._state.change(job, SaveAnswer(requests.is_met(job, asked)))
         else:
             self._replace(job, runner)
 
