@@ -230,6 +230,10 @@ A rule whose own timer writes its output late was right, and so was a run whose 
 | 18 jobs on six hosts of three campuses read 200 MB at an address | 521747c6 | The origin sent it once, and the broker 3.02 times | Once, and once a campus |
 | One small file of a running job of 1 GB | 521747c6 | 0.18 to 0.23 s | 1 s |
 | 11 brief steps | 521747c6 | **35 and 37 s, and 64 on a new pool;** [the causes](brief-steps.md#where-the-cpu-goes) | 20 s |
+| The same, at a load of 75 to 100 | 916ebf7f | **51, 52 and 59 s, and 56 and 62 on a new pool** | 20 s |
+
+In the one of those later runs that was traced, the servers again took a core throughout, and the jobs and agents 1.2 to 1.5 times their earlier CPU. The load is the likely cause, but the two commits did not take turns.
+On 916ebf7f, 2 GB from S3 also came right through the same kills, and a `--key` from a client of 0.5.1 still matched a folder that is now cut otherwise.
 
 ### Changing the pool's key
 
