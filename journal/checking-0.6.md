@@ -240,3 +240,12 @@ On 916ebf7f, 2 GB from S3 also came right through the same kills, and a `--key` 
 On 39909183, from the manual alone, with three brokers and a running job: steps out of order, old and cut copies, a forgotten broker, and a host that was off through two changes. Each mistake was named, the job's output was whole, and old client files were refused. A restore and `login` were not tried.
 
 ## Desktops and keys
+
+## Speed
+
+| What | Commit | Result |
+|---|---|---|
+| Jobs on every core: separate machines; one machine | 8f5ffb14; 4bb64690 | [**3.8%,** and 5.7 to 8.4 with more writes](real-full-hosts.md#the-answer-for-060-38-by-default-of-which-networking-is-a-quarter); [**1.5 to 1.7%**](computing-jobs.md#three-hosts-of-two-cores-051-beside-060). 27 of their 50 restores did not end in the time allowed. |
+| Saves and restores | 4bb64690, but the four programs at 8622fbc9 | [Every row](real-programs-benchmark.md#every-row-of-the-table), and 16 GB |
+| A power cut at each step of the store, with noise and with pages that pack; damaged frames | adb21901 | `tests/checkpoint/test_copy_power_loss.py` passed. Frames are `test_copy_packs.py`'s. No test cuts the power during an XOR frame on purpose. |
+| The main job on three versions | fb30fa7b | [Every answer was right](main-job.md#the-same-drill-on-all-three) |

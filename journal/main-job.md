@@ -55,15 +55,15 @@ copies stay on campus. After that the model fell to 0.5% only with tenfold links
 Real: `drills/scenarios/baseline.toml` with a fifth of its hosts and jobs, so 12 and 6, and one host in the second pause. Links were capped. The three pools ran side by side on two cores of a busy machine.
 The baseline was driven by its own runner, and its jobs saved themselves. The others' jobs were unchanged: `python -m drills.run FILE --seed SEED --snapshots --tidepool COMMAND`.
 
-| Seeds 4117, 90731 | 69d578e | 0.5.1 | 0.6.0 |
+| Seeds 4117, 90731, 55208 | 69d578e | 0.5.1 | 0.6.0 |
 |---|---|---|---|
-| **Lost time, %** | 22.1, 24.1 | 16.7, 14.4 | 12.8, 8.8 |
-| The median job | 17.4, 19.1 | 6.4, 8.8 | 3.4, 5.4 |
-| The worst | 42.8, 42.4 | 48.4, 28.9 | 44.8, 16.9 |
-| Goodput, with half the slots wanted, % | 40.2, 40.9 | 38.8, 42.3 | 39.5, 46.5 |
-| GB across uplinks for each kept job hour | 0.5, 1.1 | 1.3, 1.7 | 1.4, 1.2 |
-| Saves | 60, 58 | 21, 18 | 16, 15 |
-| Restores | 5, 2 | 4, 2 | 4, 2 |
+| **Lost time, %** | 22.1, 24.1, 21.1 | 16.7, 14.4, 17.8 | 12.8, 8.8, 12.8 |
+| The median job | 17.4, 19.1, 23.1 | 6.4, 8.8, 7.7 | 3.4, 5.4, 6.3 |
+| The worst | 42.8, 42.4, 25.3 | 48.4, 28.9, 41.3 | 44.8, 16.9, 27.5 |
+| Goodput, with half the slots wanted, % | 40.2, 40.9, 41.4 | 38.8, 42.3, 39.6 | 39.5, 46.5, 41.3 |
+| GB across uplinks for each kept job hour | 0.5, 1.1, 1.3 | 1.3, 1.7, 1.5 | 1.4, 1.2, 1.1 |
+| Saves | 60, 58, 58 | 21, 18, 23 | 16, 15, 14 |
+| Restores | 5, 2, 2 | 4, 2, 3 | 4, 2, 3 |
 
 Every answer was right, and no restore was stranded. 0.6.0 was 7cad30ea for the first seed, whose run shared its cores with another benchmark for two minutes, and fb30fa7b after that.
 
