@@ -249,3 +249,8 @@ On 39909183, from the manual alone, with three brokers and a running job: steps 
 | Saves and restores | 4bb64690, but the four programs at 8622fbc9 | [Every row](real-programs-benchmark.md#every-row-of-the-table), and 16 GB |
 | A power cut at each step of the store, with noise and with pages that pack; damaged frames | adb21901 | `tests/checkpoint/test_copy_power_loss.py` passed. Frames are `test_copy_packs.py`'s. No test cuts the power during an XOR frame on purpose. |
 | The main job on three versions | fb30fa7b | [Every answer was right](main-job.md#the-same-drill-on-all-three) |
+
+## Many machines
+
+[The third run of 20,000 jobs](where-the-time-goes.md#the-third-table-at-590967f5), at 590967f5, reached its end with every answer right. Table D's last two rows are missed, and two reclaimed jobs repeated work.
+[The storm, the power-off and the stampede](where-the-time-goes.md#the-three-failures-at-325-to-427-hosts) ran under snapshots at 680a122e, with every answer right. Their links were not capped, and the stampede's statuses understated the work at risk.

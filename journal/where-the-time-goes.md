@@ -162,6 +162,7 @@ Simulated, one run each of a seed that was not tuned on, on a busy machine. Each
 | An offer of slots ends with the turn | 5,384 | **0.33** | 66; 315 | 19; 57 | 142; 149 | 34; 144 |
 | Other campuses' bookings are settled together | 5,345 | 0.28 | 64; 313 | 19; 56 | 144; 149 | 35; 144 |
 | **A move off shared cores yields the link to restores** | 5,317 | 0.23 | 68; 316 | 15; 52 | **47; 74** | 35; 144 |
+| A restore whose copy has queued 10 s for another campus takes a slot at home, even after a reclaim. The class's 90% fell from 190 s to **115**. This run shared its cores with tests. | 4,915 | 0.34 | 70; 281 | 21; 58 | 41; 71 | 33; 138 |
 
 | Other changes | Their own sign |
 |---|---|
@@ -232,6 +233,11 @@ On one machine the power-off and the stampede ran out of memory even so, and wer
 | Scenario, seed | Hosts; machines | Jobs | Restores; stranded | Lost time | Answers | The checker |
 |---|---|--:|---|--:|---|---|
 | `promises-storm-snapshots`, 633757 | 325; 1 | 160 | 12; 0 | 11.5% | All right | Held |
+| `promises-power-off-snapshots`, 54894 | 325; 3 | 517, with its backlog | 104; 0 | 18.9% | All right | Held |
+| `promises-stampede-snapshots`, 698641 | 427; 2 | 206 | 200; 17 | 40.2% | All right | Held, but for **work at risk** |
+
+In the stampede 694 statuses showed too little at risk. The three that we read were of one job, and 2.5 s short of about 69. One machine's memory was full a minute earlier. It was not traced, and the record was not kept.
+Hosts' disks are only sampled in such a run, so the three tested just 16, 13 and 1 of the holders' claims.
 
 [A campus's stampede](campus-stampede.md) was run again too.
 
