@@ -115,8 +115,9 @@ Independent testers left 345 scripts, each of which shows one bug of an earlier 
 |---|--:|--:|
 | 705eefdf, with all that show bugs of 0.5.1, and the seven that boot an emulated desktop | 86 | 84 |
 | 822110ba | 128 | 122 |
+| 916ebf7f | 117 | 117 |
 
-The other 131 had no time.
+So **323 are right.** Each ran on one commit only. The other 14 are outdated, and ran only as the copies below.
 
 Seven show a limit in [the guarantees](../docs/guarantees.md#what-is-not-promised), or a [known issue](../docs/known-issues.md):
 
@@ -165,6 +166,7 @@ The first three compute for only 9 to 18 s here, and should be lengthened. PyTor
 
 Of seeds 610000 to 610999, on 705eefdf, **992 came back exactly, and 8 were declined with a true reason.** Each was run again unsaved, and its descriptors were polled from outside.
 Seven had a reset `SOCK_SEQPACKET` socket with messages to read. One had a FIFO that had ended for one of its two readers, which the guarantees did not list, and now do.
+On 916ebf7f, whose engine had changed, 59 of seeds 620000 to 620059 were exact. The other was truly declined, for a lock with no descriptor on a file with three mappings.
 
 A first try at 20 of those seeds happened to meet an upgrade of the machine's libc. One dump was declined, and two restores were refused aloud, naming that file.
 
