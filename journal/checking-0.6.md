@@ -4,7 +4,7 @@ The checks shared one machine of 32 cores, each on a few cores of its own. Each 
 
 ## The promises
 
-The checker wrote none of the product's code before this check. Each run was real, on four cores, with the machine's load at 35 to 105.
+The checker wrote none of the product's code before this check. Each run was real, on four cores, with the machine's load mostly at 35 to 105.
 **No run gave a wrong answer, lost a save, went behind one, or showed a line twice.** Two faults of the product were found, and both cost only time.
 
 | `promises-*` | Seed | Commit | Faults | Verdict |
@@ -18,8 +18,9 @@ The checker wrote none of the product's code before this check. Each run was rea
 | `lost-answers` | 575030161 | With [9720](bugs/9720-a-save-in-flight-discards-a-cut-off-line.md)'s fix | 4 | Held. 8f5ffb14 fails it (349674926). One job still lost its work of the cut: its host died 3 s in, before the unanswered capture had become a draft. |
 | `backlog` | 232745840 | 4a146e29 | 64 | Held |
 | `false-deaths` with a planted stale commit | 190521487 | 4a146e29 | 7 | Caught, as it must be |
+| **Last:** `reboots`, `mayhem --snapshots`, `lost-answers`, `islands` | 498999211, 607510406, 677934933, 783734884 | 916ebf7f | 119 | Held. Two lines of `src`, in fcd8a8a8, came later, and were only read. |
 
-None of 51 reclaims and 28 reboots that the checker could judge repeated a step.
+None of 67 reclaims and 38 reboots that the checker could judge repeated a step.
 
 ### What checks each promise
 
