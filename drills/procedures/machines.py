@@ -45,6 +45,7 @@ class Machines:
         self.backlog = Backlog(folder, self.old, self.new)
         self.chance = Random(seed)
         self.brokers: list[str] = []
+        self.killed: set[str] = set()  # by bad luck
         self._began = time.monotonic()
         self._numbers = count(1)
         self._new_and_running: set[str] = set()
@@ -204,6 +205,7 @@ class Machines:
                 among = brokers if chance.random() < _BROKERS_SHARE_OF_KILLS else set()
                 victim = chance.choice(sorted(among or self._new_and_running))
                 self.say(f"KILL {victim}")
+                self.killed.add(victim)
                 self.kill(victim)
                 self.start(victim)
             if over.wait(chance.uniform(*_LATER_KILL_SECONDS)):

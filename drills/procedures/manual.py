@@ -197,9 +197,10 @@ def restore(
         )
         if needs_recovery := NEEDS_RECOVERY in health["state"]:
             pool.step("broker", "recover", folder)
-        if needs_recovery or is_too_old or twice:  # the manual then has users release their jobs
-            pool.wait_for_brokers()
-            excuse = MAY_HAVE_SAVED if twice else MAY_HAVE_JOINED
+        pool.wait_for_brokers()
+        awaits_hosts = twice or not pool.killed.isdisjoint(SITES)  # and the readers' host is off
+        if needs_recovery or is_too_old or awaits_hosts:  # the manual then has users release their jobs
+            excuse = MAY_HAVE_JOINED if is_too_old else MAY_HAVE_SAVED
             for job in json.loads(pool.step("status", "--state", "held", "--json")):
                 if needs_recovery or excuse in job["reason"]:  # any other hold is judged at the end
                     pool.step("release", job["id"])
