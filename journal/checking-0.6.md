@@ -102,6 +102,13 @@ A pool of six hosts was restored twice, from a copy of one backup or from a late
 So changed, it passed on 2f9bba08, with 152 jobs, the 500 of an array and 200 of the backlog. Two earlier runs had stopped at mistakes in the new steps. With `--hosts-first` it passed on 3170c7bf.
 A pool of 0.5.1 with three brokers is in the fixtures. One with a single broker is not: `make_pool.py` got no blob into its vault's log.
 
+### On the final code
+
+On 916ebf7f, `drills.upgrade --old 7b7da0f5` passed, and so did `restore-f0639de` and `upgrade-0.3.0`, with the backlog. The other 26 procedures were not run again.
+
+**`restore` failed, with seed 98515.** A controller was killed before it had answered the restored broker, so the running jobs were held for the host that is off, as the manual says. The drill did not release them, and so had passed only when no controller was killed then.
+It now releases jobs with that reason after such a kill. The seed then passed with the same kills, without the backlog. In a real pool some host is always off, so an administrator must expect that `release`.
+
 Not checked: an upgrade of the package or under systemd, and a VM under KVM.
 
 ## The scripts of known bugs, unchanged programs and random states
