@@ -185,6 +185,10 @@ def _program() -> Path:
 def _call(*command: str, advice: str = "") -> None:
     try:
         subprocess.run(command, check=True, capture_output=True, text=True, timeout=CALL_SECONDS, cwd="/")
+    except subprocess.TimeoutExpired as error:
+        raise TidepoolError(
+            Code.UNAVAILABLE, f"`{' '.join(command)}` took over {error.timeout:.0f} s."
+        ) from None
     except (OSError, subprocess.SubprocessError) as error:
         why = (getattr(error, "stderr", "") or str(error)).strip()
         raise TidepoolError(
