@@ -251,6 +251,19 @@ On 39909183, from the manual alone, with three brokers and a running job: steps 
 
 ## Desktops and keys
 
+The drills ran under emulation on two cores, while the machine's load was mostly 40 to 100.
+
+| Check | Commit | Result |
+|---|---|---|
+| `drills.package trixie` | 8f5ffb14 | Passed, in 36 minutes. The upgrade lost 0.0 s of work, against the limit of 10 s that an earlier run on crowded cores had failed. |
+| `drills.host_image`: `power`, `hidden`, `unit`, `owner` | e1c4441b | Passed. `hidden` now expects [the race of bug 116](bugs/116-arguments-show-in-ps.md), which was won 20 times in 20. |
+| `drills.desktop shared` | e1c4441b | Passed up to its last step, `host leave`, which failed its 720 s limit because we paused the machine for 17 minutes in it. That step was not run again. **As it stood, no scene with a service's host could have passed:** the drill called its checkout version 0, which a controller now refuses. |
+| [Changing the key](changing-the-key.md), on real local pools | 597c446a to f96b09c3 | Its three pool tests passed in each of nine runs beside a busy core. Tried once each: two brokers, brokers changed one by one, a controller off, a job that ended during the outage, a join by hand, a restore of a later backup, a later broker, 24 hosts, and Python 3.14 with OpenSSL 3.6. |
+
+Read as by an administrator, [the page on images](../docs/images.md) did not say that a build needs an administrator's file, where a guest's commands run, that a renewal leaves the old token valid, or that a new disk loses a guest's copies. It does now.
+
+**Not checked:** The scenes `erased`, `strangers` and `upgrade` of `drills.host_image`. A change of key was not tried under systemd, with hosts of 0.5.1, or with a real `login` after it.
+
 ## Speed
 
 | What | Commit | Result |
