@@ -223,7 +223,12 @@ def test_a_host_cannot_make_itself_a_trial():
     assert record(pool, job).last_epoch == 1
 
 
-@pytest.mark.parametrize("seconds", [11, 40], ids=["from that save", "from a later draft"])
+_NO_DRAFT_YET = pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 9720: no draft yet")
+
+
+@pytest.mark.parametrize(
+    "seconds", [pytest.param(3, marks=_NO_DRAFT_YET), 11, 40], ids=["early", "from that save", "from a draft"]
+)
 def test_a_line_outlasts_a_save_whose_answer_was_lost_in_the_cut(seconds):
     pool, job = on_north(grid("north", 5, 2))
     known = pool.controllers["north-site"].core._campuses["north"].state.jobs[job]
