@@ -19,6 +19,8 @@ The checker wrote none of the product's code before this check. Each run was rea
 | `backlog` | 232745840 | 4a146e29 | 64 | Held |
 | `false-deaths` with a planted stale commit | 190521487 | 4a146e29 | 7 | Caught, as it must be |
 | **Last:** `reboots`, `mayhem --snapshots`, `lost-answers`, `islands` | 498999211, 607510406, 677934933, 783734884 | 916ebf7f | 119 | Held. Two lines of `src`, in fcd8a8a8, came later, and were only read. |
+| `upkeep`, `cold`, `restricted`, `deposed`, `flips`, all with `--snapshots` | 458981, 114598, 520212, 442815, 920448 | 65085695 | | Held, at a load of 70 to 120. These and the next were started by an author of the code. |
+| `servers --snapshots` | 15702 | 65085695 | 7; 10 | **The 5 s were missed on four saturated cores:** submissions took up to 48 s, and a save 8.5. All else held. On 20 cores all held, with at most 3.9 s. |
 
 None of 67 reclaims and 38 reboots that the checker could judge repeated a step.
 
@@ -35,7 +37,7 @@ None of 67 reclaims and 38 reboots that the checker could judge repeated a step.
 | Encrypted backups, a change of the pool's key, `login` | `acceptance/test_encrypted_backups`, `test_changing_the_key`, `drills.sign_in` |
 | The owner has her CPU and memory back | `drills.bench.reclaims` |
 
-**Not run on 0.6.0,** though a scenario checks them: restricted campuses, dependencies, requests and holds, links' budgets under pressure, damaged and full disks, drains and backups, cold starts, deposed leaders, VMs, jobs that save themselves, the 5 s after a lone failure (`servers`), and the brief's storm, power-off and stampede at their sizes.
+**Not run on 0.6.0,** though a scenario checks them: dependencies, requests and holds, links' budgets under pressure, full disks, VMs, and jobs that save themselves. The storm, the power-off and the stampede are under [many machines](#many-machines).
 
 **Nobody checks:**
 
@@ -168,7 +170,7 @@ Two first copies were wrong themselves: one noted its clock only after the snaps
 | IQ-TREE; JAGS; Ruby | 8; 9; 6 | 8; 6; 9 |
 | MrBayes | 6 | 19 |
 
-The first three compute for only 9 to 18 s here, and should be lengthened. PyTorch took 30 to 45 s from one start to the next, [as before](snapshots-under-faults.md#three-sightings-on-real-pools).
+The first three computed for only 9 to 18 s here. All four were then made two or three times as long, and were identical again at a load of about 100. JAGS had its ten restores, and the others still only 6 to 8. PyTorch took 30 to 45 s from one start to the next, [as before](snapshots-under-faults.md#three-sightings-on-real-pools).
 
 ### Random states
 
@@ -277,3 +279,7 @@ Read as by an administrator, [the page on images](../docs/images.md) did not say
 
 [The third run of 20,000 jobs](where-the-time-goes.md#the-third-table-at-590967f5), at 590967f5, reached its end with every answer right. Table D's last two rows are missed, and two reclaimed jobs repeated work.
 [The storm, the power-off and the stampede](where-the-time-goes.md#the-three-failures-at-325-to-427-hosts) ran under snapshots at 680a122e, with every answer right. Their links were not capped, and the stampede's statuses understated the work at risk.
+
+## Installing
+
+At 916ebf7f, as root and with the engine already cached, the demo verified its output from a clean clone, from a wheel and from a `git+file://` URL. `scripts/test` ran in a clone of its own.

@@ -4,22 +4,22 @@
 
 | Feature | Added | Deleted |
 |---|--:|--:|
-| Snakemake | 1,171 | 322 |
-| `Executor` | 1,837 | 976 |
+| Snakemake | 1,176 | 320 |
+| `Executor` | 1,863 | 976 |
 | Environment files, and the client on other systems | 1,212 | 17 |
 | Data at addresses, and datasets | 1,061 | 156 |
 | Seeing into jobs, and the web page | 1,780 | 78 |
 | Steering and messages | 973 | 16 |
-| Signing in, waking, host images and desktops | 1,945 | 120 |
-| Backups and restores | 1,247 | 380 |
-| Capture, packs and the copy store | 2,702 | 988 |
-| Snapshots' engine and driver | 4,016 | 1,479 |
-| The sandbox, `"exit"` and VMs, where safe points were | 1,620 | 2,257 |
-| The host's core: reclaims, parking, trials, sharing | 3,309 | 1,267 |
-| The controller: copies, trials, sharing, placement | 3,099 | 1,201 |
-| Other changes to brokers | 2,381 | 731 |
-| Commands, client and messages | 2,169 | 422 |
-| **All** | **30,522** | **10,410** |
+| Signing in, waking, host images and desktops | 1,949 | 120 |
+| Backups and restores | 1,275 | 388 |
+| Capture, packs and the copy store | 2,709 | 990 |
+| Snapshots' engine and driver | 3,992 | 1,476 |
+| The sandbox, `"exit"` and VMs, where safe points were | 1,632 | 2,258 |
+| The host's core: reclaims, parking, trials, sharing | 3,331 | 1,271 |
+| The controller: copies, trials, sharing, placement | 3,363 | 1,244 |
+| Other changes to brokers | 2,713 | 769 |
+| Commands, client and messages | 2,575 | 498 |
+| **All** | **31,604** | **10,577** |
 
 **The source grew by about a fifth.** The review had hoped that two redesigns would shrink it, and neither did: [the plan of copies](plan-of-copies.md#lines) and [the instance](splitting-the-instance.md) kept every rule, and gained names for them. Only safe points gave back more than they took.
 
