@@ -60,7 +60,7 @@ from tidepool.model.host_messages import (
 )
 from tidepool.model.ids import Address, JobId, Ticket
 from tidepool.model.job import FINAL_STATES
-from tidepool.model.line import TRIALS
+from tidepool.model.line import SKIPS, TRIALS
 from tidepool.node.service import ask_systemd_for_time
 from tidepool.tasks import in_thread
 
@@ -176,7 +176,7 @@ class Agent:
                 hello.offer,
                 can_inspect=True,
                 can_wake=True,
-                features=(*offered_features(), TRIALS, OVERLAPS, *hello.offer.features),
+                features=(*offered_features(), TRIALS, SKIPS, OVERLAPS, *hello.offer.features),
             ),
             advertise=self.advertise,
             cards=own_cards(),

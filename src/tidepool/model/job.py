@@ -322,6 +322,7 @@ class Trial(Struct, frozen=True, omit_defaults=True):
     draft: Checkpoint | None = None
     drafted_at: float | None = None
     draft_proposal: Proposal | None = None
+    skipped: Checkpoint | None = None
 
 
 class LentEpochs(Struct, frozen=True, array_like=True):
@@ -397,6 +398,8 @@ class JobRecord(Struct, frozen=True, omit_defaults=True):
     priority: int | None = None  # if it was edited apart from its array
     trials: tuple[Trial, ...] = ()  # they descend from `saved`, each from the one before. See line.py.
     lent: LentEpochs | None = None
+    # A later capture than `draft`, that no peer has. It has used up its number, and can still be saved.
+    skipped: Checkpoint | None = None
 
     @property
     def shared_seconds(self) -> float:
@@ -471,15 +474,21 @@ class JobRecord(Struct, frozen=True, omit_defaults=True):
         return (*self.holders, *self.former_holders)
 
     @property
+    def latest_draft(self) -> Checkpoint | None:
+        """The runner's latest capture that has been answered, unless that is saved."""
+        return self.skipped or self.draft
+
+    @property
     def next_number(self) -> int:
         """Of the checkpoint that the runner is to propose next."""
-        latest = self.draft or self.checkpoint
+        latest = self.latest_draft or self.checkpoint
         return latest.number + 1 if latest else 1
 
     @property
     def drafts(self) -> list[Checkpoint]:
-        """The runner's latest, and each trial's."""
-        return list(filter(None, [self.draft, *(each.draft for each in self.trials)]))
+        """The runner's and each trial's, with those that they have skipped since."""
+        levels: tuple[JobRecord | Trial, ...] = (self, *self.trials)
+        return [each for level in levels for each in (level.draft, level.skipped) if each]
 
     def has_closed(self, epoch: int) -> bool:
         """Whether that epoch can never commit again. Once true of a record, it is true of all later ones."""
@@ -510,7 +519,9 @@ class JobRecord(Struct, frozen=True, omit_defaults=True):
                 return False
             if checkpoint.number <= self.saved.checkpoint.number:
                 return True
-        if any(checkpoint.epoch == each.epoch and checkpoint.number < each.number for each in self.drafts):
+        if checkpoint in (drafts := self.drafts):
+            return False
+        if any(checkpoint.epoch == each.epoch and checkpoint.number < each.number for each in drafts):
             return True
         return self.has_closed(checkpoint.epoch) and not self.may_have_lost(checkpoint)
 

@@ -22,6 +22,7 @@ from tidepool.model.job import (
 )
 
 TRIALS = "trials"  # the feature of a host that understands lines
+SKIPS = "skips"  # and of one that takes `skipped` for an answer to its proposal
 MOST_TRIALS = 6  # keeps a job's record small
 FIRST_LENT_EPOCH, LENT_EPOCHS = 1000, 20  # so a job's epochs count up from 1 unless it has run on a lent one
 
@@ -63,6 +64,7 @@ def seen_by(record: JobRecord, epoch: int) -> JobRecord:
                 draft=latest.draft,
                 drafted_at=latest.drafted_at,
                 draft_proposal=latest.draft_proposal,
+                skipped=trial.skipped,
             )
     return record
 
@@ -79,13 +81,27 @@ def with_trials(record: JobRecord, trials: tuple[Trial, ...]) -> JobRecord:
 
 
 def with_draft(record: JobRecord, draft: Checkpoint, at: float | None, kept: Proposal | None) -> JobRecord:
-    """Trials above the instance that captured it no longer descend from its latest, and are closed."""
-    below = tuple(each for each in trials_of(record) if each.placement.epoch <= draft.epoch)
+    """It outlives its instance's earlier draft."""
+    skipped = skipped_after(seen_by(record, draft.epoch), draft)
+    return _with_level(record, draft.epoch, draft=draft, drafted_at=at, draft_proposal=kept, skipped=skipped)
+
+
+def with_skipped(record: JobRecord, skipped: Checkpoint) -> JobRecord:
+    """Its instance's draft stays, since that may be all that would outlast the instance (rule 17)."""
+    return _with_level(record, skipped.epoch, skipped=skipped)
+
+
+def skipped_after(seen: JobRecord, checkpoint: Checkpoint) -> Checkpoint | None:
+    """No number is given back, as the instance may yet return."""
+    return seen.skipped if seen.skipped and seen.skipped.number > checkpoint.number else None
+
+
+def _with_level(record: JobRecord, epoch: int, **changes: object) -> JobRecord:
+    """Trials above that instance no longer descend from its latest, and are closed."""
+    below = tuple(each for each in trials_of(record) if each.placement.epoch <= epoch)
     if not below:
-        return with_trials(replace(record, draft=draft, drafted_at=at, draft_proposal=kept), ())
-    return with_trials(
-        record, (*below[:-1], replace(below[-1], draft=draft, drafted_at=at, draft_proposal=kept))
-    )
+        return with_trials(replace(record, **changes), ())
+    return with_trials(record, (*below[:-1], replace(below[-1], **changes)))
 
 
 def without_top(record: JobRecord) -> JobRecord:
@@ -135,9 +151,8 @@ def joined(record: JobRecord, ahead: JobRecord) -> JobRecord:
     levels: list[tuple[Placement | None, JobRecord | Trial]] = [(ahead.runner, ahead)]
     for placement, level in [] if is_stopped else levels + [(each.placement, each) for each in ahead.trials]:
         if placement and placement in placements_of(new):
-            is_new = level.draft and level.draft.number >= seen_by(new, placement.epoch).next_number
-            if level.draft and is_new and not (record.saved and record.saved.end):
-                new = with_draft(new, level.draft, level.drafted_at, level.draft_proposal)
+            if not (record.saved and record.saved.end):
+                new = _with_later_captures(new, level, seen_by(new, placement.epoch))
         elif isinstance(level, Trial) and is_as_it_was and level.placement.epoch > record.last_epoch:
             if level.origin == record.checkpoint:
                 new = with_trials(new, (level,))
@@ -146,6 +161,14 @@ def joined(record: JobRecord, ahead: JobRecord) -> JobRecord:
                 new = with_trials(new, (*below, level))
     # Any other trial that it began is thereby closed.
     return replace(new, last_epoch=ahead.last_epoch) if ahead.last_epoch > new.last_epoch else new
+
+
+def _with_later_captures(record: JobRecord, level: JobRecord | Trial, seen: JobRecord) -> JobRecord:
+    if level.draft and (level.draft.number >= seen.next_number or level.draft == seen.skipped):
+        record = with_draft(record, level.draft, level.drafted_at, level.draft_proposal)
+    if level.skipped and level.skipped.number >= seen.next_number:
+        record = with_skipped(record, level.skipped)
+    return record
 
 
 def next_epoch(record: JobRecord) -> int:

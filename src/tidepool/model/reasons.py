@@ -79,6 +79,7 @@ class HostReason(StrEnum):
     FAILED_A_START = "failed_a_start"
     LENT_DISK_IS_FULL = "lent_disk_is_full"
     SHARED_MEMORY_IS_NEEDED = "shared_memory_is_needed"
+    TRIAL_FAILED = "trial_failed"
 
     @property
     def words(self) -> str:
@@ -93,6 +94,7 @@ _WORDS = {
     HostReason.FAILED_A_START: "It failed to start a job and will be tried again",
     HostReason.LENT_DISK_IS_FULL: "the host's lent disk is full",
     HostReason.SHARED_MEMORY_IS_NEEDED: "it left a host whose jobs had grown into the memory that it shared",
+    HostReason.TRIAL_FAILED: "its trial did not succeed",
 }
 
 

@@ -43,11 +43,12 @@ class Save(Message, frozen=True):
 
 
 class Skip(Message, frozen=True, tag="Draft"):
-    """Let the runner go on to its next checkpoint without saving this one. Earlier drafts are outlived."""
+    """Let the runner go on to its next checkpoint without saving this one, which becomes its draft."""
 
     checkpoint: Checkpoint
     age: float | None = None  # seconds since its safe point, if a peer has it
     proposal: Proposal | None = None  # likewise
+    keeps_draft: bool = False  # no peer has it, so it only uses up its number. Needs a runner with `SKIPS`.
 
 
 class Claim(Message, frozen=True):

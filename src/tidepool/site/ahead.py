@@ -26,6 +26,8 @@ def needs_no_ledger(action: Action) -> bool:
 
 def changed(record: JobRecord, action: Action, author: int, wall: float) -> JobRecord:
     """As the ledger would have changed its line."""
+    if isinstance(action, Skip) and action.keeps_draft:
+        return line.with_skipped(record, action.checkpoint)
     if isinstance(action, Skip):
         at = None if action.age is None else wall - action.age
         return line.with_draft(record, action.checkpoint, at, action.proposal)

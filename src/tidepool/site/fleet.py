@@ -12,7 +12,7 @@ from tidepool.model.hardware import Cards
 from tidepool.model.host_messages import Abort, Holding
 from tidepool.model.ids import Address, CampusName, HostName, JobId, LabName
 from tidepool.model.job import Checkpoint
-from tidepool.model.line import TRIALS
+from tidepool.model.line import SKIPS, TRIALS
 from tidepool.model.platforms import Platform
 from tidepool.model.spec import Resources
 from tidepool.policy.links import Duplex, Link, Plans
@@ -165,6 +165,10 @@ class Host:
     @property
     def knows_lines(self) -> bool:
         return self.offer is not None and TRIALS in self.offer.features
+
+    @property
+    def knows_skips(self) -> bool:
+        return self.offer is not None and SKIPS in self.offer.features
 
     @property
     def is_limited(self) -> bool:

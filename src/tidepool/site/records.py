@@ -136,7 +136,7 @@ class Records:
                 job.run.follow_clock(age, state.clock.now)
             if instance.epoch:
                 job.run.note_pauses(instance.paused_seconds)
-                for capture in filter(None, (job.save.capture, job.save.draft)):
+                for capture in job.save.captures:
                     capture.took_place_by(job.run.capture_of(capture.proposal).at)
         elif instance:
             behind |= bool(instance.epoch)
@@ -183,8 +183,8 @@ class Records:
             job.errors, job.rest_until = 0, 0.0
         if record.failures > old.failures:
             state.health.retried(job)
-        if record.draft != old.draft:
-            job.save.drafted(record.draft)
+        if (record.draft, record.skipped) != (old.draft, old.skipped):
+            job.save.drafted(record.draft, record.skipped)
         if record.runner != old.runner:
             self._top_changed(job, before)
             self._pacer.runner_changed(job)

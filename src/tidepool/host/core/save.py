@@ -73,7 +73,7 @@ class Save:
     def decide(self, record: JobRecord) -> Proposal | None:
         """Returns the proposal in flight, if the record has saved it or made it a draft."""
         decided = self.proposal
-        if not decided or decided.checkpoint not in (record.checkpoint, record.draft):
+        if not decided or decided.checkpoint not in (record.checkpoint, record.latest_draft):
             return None
         # A draft may have only used up its number, with no copy anywhere.
         self._lost_its_end = decided.end is not None and decided.checkpoint != record.checkpoint
@@ -83,7 +83,7 @@ class Save:
     def settle_draft(self, record: JobRecord) -> Proposal | None:
         """Returns the draft, if the record has saved it. It is forgotten once the record has moved on."""
         draft = self.draft
-        if draft and draft.checkpoint != record.draft:
+        if draft and draft.checkpoint != record.latest_draft:
             self.draft = None
         if not draft or draft.checkpoint != record.checkpoint:
             return None

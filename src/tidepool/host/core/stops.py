@@ -136,7 +136,7 @@ class LastSave:
         """When the instance ends, unless the record changes first."""
         if self.taken is None:
             return self.capture_by if self.hold is Hold.RUNS else inf
-        if self.taken in (record.checkpoint, record.draft):
+        if self.taken in (record.checkpoint, record.latest_draft):
             return -inf
         if record.reason_code in NO_HOLDERS:
             return self.taken_at + min(self.at_risk, NO_HOLDERS_SECONDS)

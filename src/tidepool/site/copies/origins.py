@@ -20,7 +20,7 @@ def newest_draft(state: CampusState, job: Job, lost: Host) -> Capture | None:
     find_draft(state, job, instance)
     last = left_behind(job, instance) if instance and lost.in_touch else None
     candidate = job.run.candidate
-    for capture in (last and job.run.capture_of(last), job.save.capture, job.save.draft):
+    for capture in (last and job.run.capture_of(last), *job.save.captures):
         if capture and can_be_sent(state, job, capture, lost):
             keepers = keepers_of(state, job, capture)
             if job.run.is_draft_late and not state.is_alone:  # a rescue will do, but for its own host

@@ -36,8 +36,9 @@ def rescue(state: CampusState, keeper: Keeper, job: Job, runner: Host) -> bool:
         newer = job.run.capture_of(last)
         if can_be_sent(state, job, newer, runner) or (state.detector.is_in_grace() and not save.capture):
             save.begin_save(newer)
-    if save.draft and not restore_has_begun and _is_worth_rescuing(state, job, save.draft, runner):
-        save.begin_save(save.draft)
+    for draft in filter(None, (save.draft, save.earlier_draft)):
+        if not restore_has_begun and _is_worth_rescuing(state, job, draft, runner):
+            save.begin_save(draft)
     if (capture := save.capture) is None:
         return False
     since = save.runner_went(state.clock.now if runner.in_touch else runner.since)

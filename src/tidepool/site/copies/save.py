@@ -4,7 +4,8 @@
 
 - There is a `capture` exactly when the phase is not IDLE.
 - There is a `draft_peer` only while there is a capture, and only for that one.
-- `draft` is the capture that the record names as the draft, or None if that has not been seen.
+- `draft` is the record's `latest_draft`, or None if that has not been seen. If no peer has that,
+  `earlier_draft` is the one that a peer has.
 - The `holders` are at most two, in different labs.
 
 Nothing here makes a checkpoint saved. Only the ledger does, so all of this may be lost or wrong.
@@ -78,6 +79,7 @@ class SaveState:
         self.phase = SavePhase.IDLE
         self.capture: Capture | None = None
         self.draft: Capture | None = None
+        self.earlier_draft: Capture | None = None
         self.expansion = 1.0  # bytes on a holder's disk for each on the wire, as of the latest capture
 
         self.safe_at = now  # when the work that is not saved began
@@ -107,7 +109,16 @@ class SaveState:
 
     @property
     def is_of_draft(self) -> bool:
-        return self.capture is not None and self.capture is self.draft
+        return self.capture is not None and self.capture in (self.draft, self.earlier_draft)
+
+    @property
+    def captures(self) -> list[Capture]:
+        """All that may yet be saved, the latest first."""
+        known = dict.fromkeys(filter(None, (self.capture, self.draft, self.earlier_draft)))
+        return sorted(known, key=lambda each: -each.proposal.checkpoint.number)
+
+    def known(self, checkpoint: Checkpoint | None) -> Capture | None:
+        return next((each for each in self.captures if each.proposal.checkpoint == checkpoint), None)
 
     @property
     def to_be_saved(self) -> Capture | None:
@@ -146,13 +157,13 @@ class SaveState:
         self.wanted_since, self.shelved, self.owes_whole = None, None, False
         self._go("committed")
 
-    def drafted(self, draft: Checkpoint | None) -> None:
-        self.draft = self.capture if self.capture and self.capture.proposal.checkpoint == draft else None
+    def drafted(self, draft: Checkpoint | None, skipped: Checkpoint | None = None) -> None:
+        self.draft, self.earlier_draft = self.known(skipped or draft), self.known(skipped and draft)
         self._go("drafted")
 
     def runner_changed(self, started_at: float) -> None:
         self.safe_at, self.rescued_since, self.wanted_since, self.shelved = started_at, None, None, None
-        self.draft = None
+        self.draft = self.earlier_draft = None
         self._go("runner_changed")
 
     def _go(self, transition: str, capture: Capture | None = None) -> None:
@@ -181,6 +192,9 @@ class SaveState:
 
     def draft_found(self, draft: Capture) -> None:
         self.draft = draft
+
+    def earlier_draft_found(self, draft: Capture) -> None:
+        self.earlier_draft = draft
 
     def follow_request(self, asked: Asked | None) -> None:
         self.asked = asked

@@ -37,7 +37,7 @@ def parked_on(job: Job, runner: Host, epoch: int = 0) -> Parked | None:
         return None
     has_ended = record.saved is not None and record.saved.end is not None
     is_to_come = parked.checkpoint.number >= record.next_number and not has_ended
-    return parked if is_to_come or parked.checkpoint == record.draft else None
+    return parked if is_to_come or parked.checkpoint in record.drafts else None
 
 
 class Returns:
@@ -156,7 +156,7 @@ class Returns:
         """Makes the capture the job's draft. From then on it is resumed from like any other."""
         state, record, now = self._state, job.record, self._state.clock.now
         is_named = parked.checkpoint == record.draft
-        if is_named and (job.save.draft or record.draft_proposal):
+        if is_named and (job.save.known(record.draft) or record.draft_proposal):
             return False
         work = record.ran_seconds + parked.ran_seconds - job.saved_seconds
         if parked.proposal is None:  # its output is on its way to the vault
@@ -165,10 +165,10 @@ class Returns:
         if is_named:
             job.save.draft_found(Capture(parked.proposal, now))
             return False
-        if parked.checkpoint.number == record.next_number:
+        if parked.checkpoint.number == record.next_number or parked.checkpoint == record.skipped:
             state.change(job, Skip(parked.checkpoint, 0.0, parked.proposal))
         elif parked.follows and parked.follows.number == record.next_number:
-            state.change(job, Skip(parked.follows))
+            state.change(job, Skip(parked.follows, keeps_draft=runner.knows_skips))
         else:
             return False
         return True

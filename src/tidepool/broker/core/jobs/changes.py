@@ -172,7 +172,11 @@ class Changes:
                 assert_never(action)
 
     def _draft(self, record: JobRecord, draft: Skip) -> JobRecord:
-        _check_is_next(_on_the_line(record, draft.checkpoint.epoch), draft.checkpoint)
+        seen = _on_the_line(record, draft.checkpoint.epoch)
+        if draft.keeps_draft or draft.checkpoint != seen.skipped:  # which a peer may have got since
+            _check_is_next(seen, draft.checkpoint)
+        if draft.keeps_draft:
+            return replace(line.with_skipped(record, draft.checkpoint), version=record.version + 1)
         at = None if draft.age is None else self._clock.wall - draft.age
         kept = self._abridged(record, draft.proposal) if draft.proposal else None
         return replace(line.with_draft(record, draft.checkpoint, at, kept), version=record.version + 1)
@@ -232,7 +236,7 @@ class Changes:
         runner = record.runner
         if runner is None:
             raise RefusedError("only a save that adopts a trial may be of its work")
-        if proposal.checkpoint != record.draft:
+        if proposal.checkpoint not in (record.draft, record.skipped):
             _check_is_next(record, proposal.checkpoint)
         if runner.host in save.holders or maker.host in save.holders:
             raise RefusedError("the runner is not one of the copies")
@@ -254,6 +258,7 @@ class Changes:
             draft=None,
             drafted_at=None,
             draft_proposal=None,
+            skipped=line.skipped_after(record, proposal.checkpoint),
             saved=Saved(
                 proposal.checkpoint,
                 proposal.size,
@@ -340,7 +345,7 @@ class Changes:
             raise RefusedError("the candidate does not descend from the saved checkpoint")
         seen = _on_the_line(record, draft.checkpoint.epoch)
         self._host(_runner_of(seen, draft.checkpoint.epoch).host)
-        if draft.checkpoint != seen.draft:
+        if draft.checkpoint not in (seen.draft, seen.skipped):
             _check_is_next(seen, draft.checkpoint)
         return self._abridged(record, draft) or replace(draft, receipts=())
 

@@ -72,6 +72,7 @@ def closed(
         draft=None,
         drafted_at=None,
         draft_proposal=None,
+        skipped=None,
         save_request=unmet(record.save_request) if state is not JobState.SUCCEEDED else None,
         ran_seconds=total_seconds(record, ran_seconds),
         former_holders=former_holders(record, [record.runner.host] if record.runner else []),
