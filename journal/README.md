@@ -70,7 +70,7 @@ These are records of their time. [The manual](../README.md#the-manual) describes
 | | [cpu-for-each-gigabyte](cpu-for-each-gigabyte.md), [admitting-captures](admitting-captures.md), [planned-stops](planned-stops.md) | Where a save's CPU goes; a full host; saving before a hold |
 | | [hashing-changed-pages](hashing-changed-pages.md), [long-records](long-records.md) | A save's cost follows what changed; transfers without TLS's records |
 | | [ciphertext-on-holders](ciphertext-on-holders.md), [cached-data](cached-data.md) | Encrypting once, on real programs; checking `data` in the cache and on the disk |
-| | [data-from-origins](data-from-origins.md), [quota-of-what-is-new](quota-of-what-is-new.md), [one-copy-of-data](one-copy-of-data.md) | Addresses and datasets; charging similar uploads; why jobs on a host share no `data` |
+| | [data-from-origins](data-from-origins.md), [quota-of-what-is-new](quota-of-what-is-new.md), [one-copy-of-data](one-copy-of-data.md), [dataset-bindings](dataset-bindings.md) | Addresses, and datasets with their campuses; charging similar uploads; why jobs on a host share no `data` |
 | | [two-levels](two-levels.md), [drafts-on-the-peer](drafts-on-the-peer.md), [class-changes](class-changes.md) | Copies within a lab: drafts, and neighbours before a rush |
 | | [control-plane-scale](control-plane-scale.md) | 20,000 hosts and a million jobs |
 | | [controller](controller.md) | The controller's states and services |

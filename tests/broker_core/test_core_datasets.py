@@ -2,10 +2,14 @@
 
 import random
 
+import pytest
 from msgspec.structs import replace
 
 from tests.broker_core.harness import OFFER, Pool, refused
 from tests.broker_core.test_core_lost_writes import give_up, merge
+from tidepool.broker.backup.restore import _recovered
+from tidepool.broker.vault.namespace import Namespace
+from tidepool.broker.vault.questions import AskVerdicts
 from tidepool.model.data import AllowedOrigin, DatasetRequest
 from tidepool.model.errors import Code
 from tidepool.model.spec import FEATURES, Bundle
@@ -17,11 +21,19 @@ ONE, TWO = (Bundle(digit * 64, 10 * MB) for digit in "12")
 
 def put(pool, user, name, bundle, **settings):
     storage = pool.core.storage
-    storage.finish_inputs(user, bundle.digest, storage.open_inputs(user, bundle))
+    storage.finish_inputs(user, bundle.digest, storage.open_inputs(user, replace(bundle, dataset=None)))
     try:
-        return pool.core.datasets.put(user, name, DatasetRequest(bundle, **settings))
+        return pool.core.datasets.put(pool.core.accounts.get(user), name, DatasetRequest(bundle, **settings))
     finally:
         pool.flush()
+
+
+def listed(pool, user):
+    return pool.core.datasets.visible_to(pool.core.accounts.get(user)).datasets
+
+
+def campuses_of(pool, user, bundle, **spec):
+    return pool.core.reports.spec(user, pool.submit(user, data={"it": bundle}, **spec)).campuses
 
 
 def colleagues():
@@ -39,7 +51,7 @@ def test_a_group_reads_a_dataset_at_its_owners_cost_and_jobs_outlast_its_removal
     put(pool, "ada", "own", TWO)
     pool.wait(4000)
     core = pool.core
-    assert [each.name for each in core.datasets.visible_to("bob").datasets] == ["ref"]
+    assert [each.name for each in listed(pool, "bob")] == ["ref"]
     refused(Code.NOT_FOUND, core.datasets.get, "eve", "ref")
     assert "Upload" in refused(Code.INVALID, pool.submit, "eve", data={"ref": ONE})
     assert "Upload" in refused(Code.INVALID, pool.submit, "bob", data={"own": TWO})
@@ -64,6 +76,133 @@ def test_a_group_reads_a_dataset_at_its_owners_cost_and_jobs_outlast_its_removal
     assert core.storage.used("ada") == 0
 
 
+@pytest.mark.parametrize("user", ["ada", "bob"])
+@pytest.mark.parametrize("is_named", [True, False], ids=["named", "as 0.6.0 sends it"])
+@pytest.mark.parametrize("fate", ["replaced", "removed"])
+def test_a_former_dataset_stays_bound_and_readable_to_those_who_have_it(user, is_named, fate):
+    pool = colleagues()
+    named = put(pool, "ada", "ref", ONE, group="lab", campuses=("north",)).bundle
+    pool.submit(user, data={"it": (bundle := named if is_named else ONE)})
+    if fate == "replaced":
+        put(pool, "ada", "ref", TWO, group="lab")
+    else:
+        pool.core.datasets.remove("ada", "ref")
+    pool.flush()
+    for _ in range(2):
+        assert campuses_of(pool, user, bundle) == ("north",)
+        pool.restart()
+    pool.core.accounts.set_user(UserRequest("eve", group="Lab"))
+    refused(Code.INVALID, pool.submit, "eve", data={"it": bundle})
+
+
+def test_a_former_dataset_goes_with_its_files_and_its_name_then_gives_nothing():
+    pool = colleagues()
+    named = put(pool, "ada", "ref", ONE, campuses=("north",)).bundle
+    pool.core.datasets.remove("ada", "ref")
+    put(pool, "ada", "other", ONE)
+    assert not any(key.startswith("former-dataset/") for key in pool.ledger)
+    assert "ref has been replaced or removed" in refused(Code.INVALID, pool.submit, data={"it": named})
+
+
+def test_each_name_of_the_same_files_has_its_own_campuses():
+    pool = colleagues()
+    north = put(pool, "ada", "north", ONE, group="lab", campuses=("north",)).bundle
+    south = put(pool, "ada", "south", north, campuses=("south",)).bundle
+    assert [campuses_of(pool, "ada", each) for each in (north, south)] == [("north",), ("south",)]
+    assert put(pool, "ada", "copy", north).campuses == ("north",)
+    refused(Code.INVALID, pool.submit, data={"north": north, "south": south})
+    refused(Code.INVALID, pool.submit, "bob", data={"it": south})
+    assert campuses_of(pool, "ada", replace(ONE, dataset="")) == ()
+    assert campuses_of(pool, "ada", ONE, campuses=("south",)) == ("south",)
+    pool.core.storage.finish_inputs("bob", ONE.digest, pool.core.storage.open_inputs("bob", ONE))
+    assert [campuses_of(pool, "bob", each) for each in (ONE, north)] == [(), ("north",)]
+
+
+def test_a_key_gives_its_job_though_the_dataset_has_gone():
+    pool = colleagues()
+    data = {"it": put(pool, "ada", "ref", ONE, group="lab", campuses=("north",)).bundle}
+    job = pool.submit("bob", "key", data=data)
+    pool.core.datasets.remove("ada", "ref")
+    assert pool.submit("bob", "key", data=data) == job
+    assert pool.core._jobs.numbered(int(job)).submission.spec_of(0).data == {"it": ONE}
+
+
+@pytest.mark.parametrize("is_named", [True, False])
+def test_a_rerun_heeds_a_later_binding_and_the_group(is_named):
+    pool = colleagues()
+    named = put(pool, "ada", "ref", ONE, group="lab").bundle
+    pool.core.control.cancel("bob", job := pool.submit("bob", data={"it": named if is_named else ONE}))
+    pool.core.accounts.set_user(UserRequest("bob", group=""))
+    refused(Code.FORBIDDEN, pool.core.admission.rerun, "bob", job, RerunRequest())
+    pool.core.accounts.set_user(UserRequest("bob", group="Lab"))
+    put(pool, "ada", "ref", ONE, group="lab", campuses=("north",))
+    assert "stay on north" in refused(Code.INVALID, pool.core.admission.rerun, "bob", job, RerunRequest())
+
+
+def test_a_merge_gives_each_name_its_latest_version_and_keeps_every_binding():
+    pool = colleagues()
+    for name in ("replaced", "bound", "removed", "both"):
+        put(pool, "ada", name, ONE)
+    old = pool.ledger.copy()
+    put(pool, "ada", "replaced", TWO)
+    for name in ("bound", "removed", "both"):
+        put(pool, "ada", name, ONE, campuses=("north",))
+    pool.core.datasets.remove("ada", "removed")
+    lost = give_up(pool, old)
+    pool.wait(5)
+    put(pool, "ada", "both", ONE, group="Lab")
+    for _ in range(2):
+        merge(pool, lost)
+        assert [
+            (each.name, each.bundle.digest, each.group, each.campuses) for each in listed(pool, "ada")
+        ] == [
+            ("both", ONE.digest, "Lab", ("north",)),
+            ("bound", ONE.digest, "", ("north",)),
+            ("removed", ONE.digest, "", ("north",)),
+            ("replaced", TWO.digest, "", ()),
+        ]
+
+
+def test_a_merge_takes_the_datasets_of_a_restored_pool_and_keeps_a_version_that_it_lacked():
+    pool = colleagues()
+    for name in ("replaced", "both"):
+        put(pool, "ada", name, Bundle("3" * 64, 5))
+    backup = list(pool.ledger.items())
+    put(pool, "ada", "both", ONE)
+    old = pool.ledger
+    pool.ledger = {key: value for key, value in _recovered(backup, [], 0) if key != "doubt/pool"}
+    pool.restart()
+    pool.wait(5)
+    for name in ("replaced", "both"):
+        put(pool, "ada", name, TWO, campuses=("north",))
+    restored, pool.ledger = list(pool.ledger.items()), old
+    pool.restart()
+    merge(pool, restored)
+    assert [(each.name[:5], each.bundle.digest, each.campuses) for each in listed(pool, "ada")] == [
+        ("both", TWO.digest, ("north",)),
+        ("both-", ONE.digest, ()),
+        ("repla", TWO.digest, ("north",)),
+    ]
+
+
+def test_a_merge_brings_back_a_dataset_whose_upload_was_dropped_here():
+    pool = colleagues()
+    storage = pool.core.storage
+    storage.finish_inputs("ada", ONE.digest, number := storage.open_inputs("ada", ONE))
+    pool.core.control.cancel("ada", job := pool.submit(data={"it": ONE}))
+    pool.flush()
+    old = pool.ledger.copy()
+    reader = pool.submit(data={"it": put(pool, "ada", "ref", ONE).bundle})
+    lost = give_up(pool, old)
+    pool.wait(60)
+    pool.core.control.remove("ada", job)
+    merge(pool, lost)
+    assert [each.is_lost for each in listed(pool, "ada")] == [False]
+    assert pool.record(reader).state == "queued"
+    [verdict] = AskVerdicts((Namespace.of_inputs("ada", ONE.digest, number),)).put_to(pool.core).verdicts
+    assert verdict.has_twin and not verdict.gone  # so it is sent to the vaults that deleted it
+
+
 def test_a_merge_brings_back_new_datasets_but_no_origin_and_nothing_that_was_removed():
     pool = colleagues()
     put(pool, "ada", "removed", Bundle("3" * 64, 5))
@@ -76,8 +215,8 @@ def test_a_merge_brings_back_new_datasets_but_no_origin_and_nothing_that_was_rem
     pool.flush()
     for _ in range(2):
         merge(pool, lost)
-    views = pool.core.datasets.visible_to("ada").datasets
-    assert [(each.name[:4], each.bundle, each.is_lost) for each in views] == [
+    views = listed(pool, "ada")
+    assert [(each.name[:4], replace(each.bundle, dataset=None), each.is_lost) for each in views] == [
         ("ref", TWO, False),
         ("ref-", ONE, False),
     ]

@@ -662,7 +662,8 @@ class Client:
 
 
 def _submission_of(spec: JobSpec, key: str, sources: Iterable[InputSource] = ()) -> SubmitRequest:
-    return SubmitRequest(spec, key, contents.of(spec, spec.uploads), tuple(sources))
+    sent = structs.replace(spec, data={name: contents.as_own(each) for name, each in spec.data.items()})
+    return SubmitRequest(sent, key, contents.of(spec, spec.uploads), tuple(sources))
 
 
 def _new_key() -> str:

@@ -5,6 +5,7 @@ from collections.abc import Iterable
 
 import msgspec
 from msgspec import Struct
+from msgspec.structs import replace
 
 from tidepool.model.ids import Digest
 from tidepool.model.lru import LruCache
@@ -17,6 +18,11 @@ _lock = threading.Lock()
 def remember(bundle: Bundle, digest_without_times: Digest) -> None:
     with _lock:
         _without_times.put(bundle, digest_without_times)
+
+
+def as_own(bundle: Bundle) -> Bundle:
+    """Files that this process has sent are bound by no dataset that happens to have them too."""
+    return replace(bundle, dataset="") if _without_times.get(bundle) else bundle
 
 
 def of(request: Struct, bundles: Iterable[Bundle]) -> Digest | None:

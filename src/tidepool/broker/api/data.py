@@ -1,8 +1,12 @@
 """What the routes about origins and datasets do."""
 
+from collections.abc import Awaitable
+
 from msgspec.structs import replace
 
+from tidepool.broker.api.call import Call
 from tidepool.broker.core import BrokerCore
+from tidepool.model import routes
 from tidepool.model.data import AllowedOrigin, DatasetRequest, DatasetView, Origins
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import UserName
@@ -22,9 +26,13 @@ def remove_origin(core: BrokerCore, _user: UserName, _subject: str, origin: Allo
     return core.origins.remove(_prefix_of(origin))
 
 
-def put_dataset(core: BrokerCore, user: UserName, name: str, request: DatasetRequest) -> DatasetView:
-    core.old_brokers.require_none("A dataset")
-    return core.datasets.put(user, name, request)
+def put_dataset(call: Call, request: DatasetRequest) -> Awaitable[DatasetView]:
+    def use(core: BrokerCore, user: UserName) -> DatasetView:
+        core.trust.require_belief()
+        core.old_brokers.require_none("A dataset")
+        return core.datasets.put(core.accounts.rights_of(call.token, user), call.subject, request)
+
+    return call.change(routes.PUT_DATASET, request, use)
 
 
 def _prefix_of(origin: AllowedOrigin) -> str:

@@ -35,10 +35,7 @@ from tidepool.broker.backup.old_folders import (
 from tidepool.broker.backup.old_ledgers import roll_forward
 from tidepool.broker.backup.summary import Summary, summarise
 from tidepool.broker.core import recover
-from tidepool.broker.core.accounts.storage import LOST_JOBS
-from tidepool.broker.core.jobs.records import SUBMISSION_COUNTER
-from tidepool.broker.core.outbox import REVOCATION_COUNTER
-from tidepool.broker.core.recovery.acceptance import NUMBERS_PER_ERA
+from tidepool.broker.core.recovery.acceptance import LOST, NUMBERS_PER_ERA
 from tidepool.broker.core.recovery.trust import review_of
 from tidepool.broker.core.schema import ONLY, Halt, Inputs, LedgerRows, SkippedNumbers, Table
 from tidepool.broker.ledger.checksum import last_term_was_checked, position, with_checksum
@@ -338,9 +335,8 @@ def _with_skip(records: list[Record]) -> list[Record]:
     """A restore of another backup may have had this era, and a stamp says so only once a node connects."""
     ledger, skip = LedgerRows(records), secrets.randbelow(NUMBERS_PER_ERA // 2)
     changes = {Table.FLOORS.key(ONLY): msgspec.msgpack.encode(replace(ledger.floors(), skip=skip))}
-    for counter in (SUBMISSION_COUNTER, REVOCATION_COUNTER):
+    for counter, lost in LOST.items():
         last = ledger.row(Table.COUNTER, counter, int) or 0
         changes[Table.COUNTER.key(counter)] = msgspec.msgpack.encode(last + skip)
-        if counter == SUBMISSION_COUNTER:
-            changes |= SkippedNumbers(ledger).add(LOST_JOBS, last, last + skip)
+        changes |= SkippedNumbers(ledger).add(lost, last, last + skip)
     return list((dict(records) | changes).items())

@@ -65,6 +65,7 @@ class Table(StrEnum):
     ATTENDANCE = "attendance"  # campus: Attendance
     INPUTS = "inputs"  # user/digest: Inputs
     DATASET = "dataset"  # owner/name: Dataset
+    FORMER_DATASET = "former-dataset"  # owner/name/digest: Dataset, replaced or removed, while its files stay
     ORIGINS = "origins"  # Origins
     PROVIDER = "provider"  # its mail domain: Provider
     BACKUP_KEY = "backup-key"  # bytes
@@ -256,8 +257,16 @@ class Dataset(Struct, frozen=True):
     campuses: Campuses = ()
 
     @property
+    def full_name(self) -> str:
+        return f"{self.owner}/{self.name}"
+
+    @property
     def key(self) -> str:
-        return Table.DATASET.key(f"{self.owner}/{self.name}")
+        return Table.DATASET.key(self.full_name)
+
+    @property
+    def former_key(self) -> str:
+        return Table.FORMER_DATASET.key(f"{self.full_name}/{self.bundle.digest}")
 
 
 class Kept(Struct, frozen=True):
@@ -342,7 +351,7 @@ class Submission(Struct, frozen=True, omit_defaults=True, gc=False):
 
     def spec_of(self, task: int) -> JobSpec:
         """As its controller and its host get it."""
-        spec = self.spec
+        spec = without_datasets(self.spec)
         if spec.priority or spec.max_running or spec.notify or spec.notify_optional:  # unknown to 0.5.1
             spec = replace(spec, priority=0, max_running=None, notify=(), notify_optional=False)
         if spec.checkpoint == FILES:  # or a host of 0.5 would save its files, and refuse its snapshots
@@ -376,6 +385,13 @@ class Submission(Struct, frozen=True, omit_defaults=True, gc=False):
             each: (each == lent and self.lender) or self.lenders.get(each.digest, self.user)
             for each in bundles
         }
+
+
+def without_datasets(spec: JobSpec) -> JobSpec:
+    """To a host, the same files are one bundle, whatever they were named as."""
+    if all(each.dataset is None for each in spec.data.values()):
+        return spec
+    return replace(spec, data={name: replace(each, dataset=None) for name, each in spec.data.items()})
 
 
 def is_oversized(row: Struct) -> bool:

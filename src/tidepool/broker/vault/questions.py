@@ -28,7 +28,7 @@ class CollectionVerdict(Struct, frozen=True, omit_defaults=True):
     final_output: Output | None = None  # the job is over, so only this and its results are referred to
     results: Bundle | None = None
     gaps: tuple[Gap, ...] = ()
-    has_twin: bool = False  # so it is kept whole after all, and some brokers may have trimmed it
+    has_twin: bool = False  # a merge wants it whole after all, and some brokers may have trimmed it
 
 
 class Grant(Struct, frozen=True):
@@ -355,7 +355,8 @@ def _verdict(core: BrokerCore, namespace: Namespace) -> CollectionVerdict:
     if namespace.section is Section.LEDGER:
         return CollectionVerdict(gone=core.has_let_go_of_file(namespace.name))
     if namespace.section is Section.INPUTS:
-        return CollectionVerdict(gone=core.storage.inputs_dropped(namespace.user, *namespace.upload))
+        gone = core.storage.inputs_dropped(namespace.user, *namespace.upload)
+        return CollectionVerdict(gone, has_twin=not gone and core.storage.was_revived(namespace.upload[1]))
     if core.storage.has_twin(namespace.name):
         return CollectionVerdict(has_twin=True)
     record = core.storage.record(namespace.name)

@@ -5,7 +5,7 @@ reused. For inputs, the mark is the write that drops their record, because an up
 """
 
 from collections import Counter, OrderedDict, defaultdict
-from collections.abc import Iterable
+from collections.abc import Callable, Collection, Iterable
 from heapq import nsmallest
 
 from msgspec.structs import replace
@@ -30,7 +30,9 @@ from tidepool.model.units import format_size
 UPLOAD_COUNTER = "upload"
 HOUR_COUNTER = "hour"
 LOST_JOBS = "lost-job"  # among the skipped numbers, the ids that a restore or a recovery passed over
+LOST_UPLOADS = "lost-upload"  # likewise, though 0.6.0 did not note them
 KEEP_LOST_HOURS = 24  # of one term, or with jobs running, in case the wrong backup was restored
+REVIVED = "revived"  # among the merged numbers, the uploads that this ledger had dropped
 SERIES_COUNTER = "series"  # of receipts. It changes when a disk is lost that may have been alone with files.
 MAX_INVITATIONS = 64  # for one job
 EXPIRIES_PER_TICK = 1_000
@@ -70,6 +72,8 @@ class Storage:
         self.default_container: Bundle | None = None
         self.container_lender: UserName = ""
         self._skipped = outbox.skipped
+        self._merged = ledger.raw(Table.MERGED)
+        self.on_drop: Callable[[UserName, Digest], None] = lambda user, digest: None
         self._twins: defaultdict[JobId, list[JobId]] = defaultdict(list)
         for name, twin in ledger.rows(Table.TWIN, str):
             self._twins[name.partition("/")[0]].append(twin)
@@ -275,8 +279,15 @@ class Storage:
         return inputs.number if inputs else None
 
     def inputs_dropped(self, user: UserName, digest: Digest, number: int) -> bool:
-        """Once true it stays true, and that upload's files may be deleted."""
+        """That upload's files may then be deleted. Only a merge brings it back, with its files."""
         return self._is_own(UPLOAD_COUNTER, number) and number != self.inputs_number(user, digest)
+
+    def was_revived(self, number: int) -> bool:
+        return f"{REVIVED}/{number}" in self._merged
+
+    def lenders_of(self, user: UserName, digest: Digest) -> Collection[UserName]:
+        """The others whose upload of those files one of that user's jobs was given."""
+        return self._jobs.portfolios[user].borrowed.get(digest, ())
 
     def has_inputs(self, user: UserName, bundle: Bundle) -> bool:
         inputs = self._inputs.get((user, bundle.digest))
@@ -417,6 +428,7 @@ class Storage:
             self._leave(user, digest, old)
         if inputs is None:
             self._outbox.delete(key)
+            self.on_drop(user, digest)
             return
         self._enter(user, digest, inputs)
         self._outbox.put(key, inputs)

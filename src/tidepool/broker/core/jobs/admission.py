@@ -23,7 +23,7 @@ from tidepool.broker.core.jobs.records import Jobs
 from tidepool.broker.core.old_brokers import OldBrokers
 from tidepool.broker.core.outbox import Outbox
 from tidepool.broker.core.placement.directory import Demand, Directory
-from tidepool.broker.core.schema import Submission
+from tidepool.broker.core.schema import Submission, without_datasets
 from tidepool.broker.core.settings import Clock, Settings
 from tidepool.model import limits
 from tidepool.model.campuses import allows
@@ -136,7 +136,6 @@ class Admission:
         submission = replace(submission, sources=request.sources)
         with self._settling(user, request.spec.uploads):
             limits.check_spec(request.spec)
-            submission = self._datasets.lent_to(submission)
             return self._repeat_of(submission) or self._admit(submission, request.spec.array or 1)
 
     def rerun(self, user: UserName, job: JobId, request: RerunRequest) -> Submitted:
@@ -243,7 +242,7 @@ class Admission:
         if rerun_of:
             self._dependencies.require_unchanged(rerun_of.submission.gathered, submission.spec)
             submission = replace(submission, lenders=rerun_of.submission.lenders)
-        submission = self._bound(confined(submission, self._jobs, self._directory))
+        submission = self._bound(confined(submission, self._datasets.lent_to, self._jobs, self._directory))
         user, spec = submission.user, submission.spec
         demand = Demand.of(submission, spec.needs)
         self._accounts.get(user)
@@ -406,7 +405,10 @@ def _is_repeated_by(first: Submission, again: Submission) -> bool:
     if again.contents and (first.contents, first.rerun_of) == (again.contents, None):
         return True
     spec = replace(again.spec, flavour=first.spec.flavour)
-    if spec.read_jobs and all(allows(spec.campuses, each) for each in first.spec.campuses):
+    if first.spec == without_datasets(first.spec):  # as 0.6.0 stored it
+        spec = without_datasets(spec)
+    may_be_narrowed = spec.read_jobs or any(each.dataset != "" for each in again.spec.data.values())
+    if may_be_narrowed and all(allows(spec.campuses, each) for each in first.spec.campuses):
         spec = replace(spec, campuses=first.spec.campuses or spec.campuses)
     if first.lender and spec.runtime == VM:
         spec = replace(spec, software=spec.software or first.spec.software)

@@ -1,5 +1,7 @@
 """Settles a new job's `campuses`, once and for all."""
 
+from collections.abc import Callable
+
 from msgspec.structs import replace
 
 from tidepool.broker.core.jobs.records import Jobs
@@ -10,21 +12,29 @@ from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.fleet import HostState
 
 
-def confined(submission: Submission, jobs: Jobs, directory: Directory) -> Submission:
-    """A job that reads others' results is bound by their campuses as well as by its own."""
-    spec = submission.spec
-    campuses = spec.campuses
+def confined(
+    submission: Submission, lend: Callable[[Submission], Submission], jobs: Jobs, directory: Directory
+) -> Submission:
+    """A job that reads datasets or others' results is bound by their campuses as well as by its own."""
+    own = submission.spec.campuses
     if not submission.rerun_of:
-        require_known(campuses, directory)
-    for parent in spec.read_jobs:
-        theirs = jobs.owned(submission.user, parent)[0].submission.spec.campuses
-        campuses = narrowed(campuses, theirs, f"The results of {parent}")
-        if submission.rerun_of and campuses != spec.campuses:  # the first run's children would read it
+        require_known(own, directory)
+
+    def require_same(campuses: Campuses, what: str) -> None:
+        if submission.rerun_of and campuses != own:  # the first run's children would read it
             raise TidepoolError(
                 Code.INVALID,
-                f"The results of {parent} must stay on {_listed(campuses)}, and a rerun keeps the campuses "
+                f"{what} must stay on {_listed(campuses)}, and a rerun keeps the campuses "
                 f"of {submission.rerun_of}. Submit a new job.",
             )
+
+    submission = lend(submission)
+    spec = submission.spec
+    require_same(campuses := spec.campuses, "A dataset that it reads")
+    for parent in spec.read_jobs:
+        theirs = jobs.owned(submission.user, parent)[0].submission.spec.campuses
+        what = f"The results of {parent}"
+        require_same(campuses := narrowed(campuses, theirs, what), what)
     if not campuses:
         return submission
     _require_two_labs(campuses, directory)

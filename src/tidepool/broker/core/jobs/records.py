@@ -23,7 +23,7 @@ from tidepool.broker.core.jobs.transitions import (
     is_stuck,
 )
 from tidepool.broker.core.outbox import Outbox
-from tidepool.broker.core.placement.directory import Demand
+from tidepool.broker.core.placement.directory import Demand, tally
 from tidepool.broker.core.schema import LedgerRows, Submission, Table
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import (
@@ -57,6 +57,7 @@ class Portfolio:
     keys: dict[str, int] = field(default_factory=dict)
     counts: Counter[JobState] = field(default_factory=Counter)
     inputs: Counter[Digest] = field(default_factory=Counter)  # how many submissions name each bundle
+    borrowed: dict[Digest, Counter[UserName]] = field(default_factory=dict)  # likewise, by other owners
     stored_bytes: int = 0  # of output and results
     waiting: dict[Demand, set[int]] = field(default_factory=dict)  # submissions that will join the queue
 
@@ -280,7 +281,7 @@ class Jobs:
         if submission.key is not None:
             del portfolio.keys[submission.key]
         for bundle, owner in submission.uploads.items():
-            self.portfolios[owner].inputs[bundle.digest] -= 1
+            self._count_upload(submission.user, owner, bundle.digest, -1)
         portfolio.stored_bytes -= family.stored_bytes
         portfolio.counts.subtract(family.counts)
         self.counts.subtract(family.counts)
@@ -343,7 +344,15 @@ class Jobs:
         if submission.key is not None:
             portfolio.keys[submission.key] = family.number
         for bundle, owner in submission.uploads.items():
-            self.portfolios[owner].inputs[bundle.digest] += 1
+            self._count_upload(submission.user, owner, bundle.digest, +1)
+
+    def _count_upload(self, user: UserName, owner: UserName, digest: Digest, change: int) -> None:
+        self.portfolios[owner].inputs[digest] += change
+        if owner != user:
+            borrowed = self.portfolios[user].borrowed
+            tally(borrowed.setdefault(digest, Counter()), owner, change)
+            if not borrowed[digest]:
+                del borrowed[digest]
 
     def _admit_volume(self, volume: Volume) -> None:
         group, members = volume.group, volume.members
@@ -367,7 +376,7 @@ class Jobs:
             {key: n for key, n in zip(volume.keys, members, strict=True) if key is not None}
         )
         for owner, digest in volume.uploads:
-            self.portfolios[owner].inputs[digest] += 1
+            self._count_upload(group.user, owner, digest, +1)
         if group.demand:  # as the release that packed them saw it. They may no longer be alike.
             first = self.numbered(min(members))
             is_current = first.demand(first.rest_limits[0]) == group.demand

@@ -8,7 +8,7 @@ from collections.abc import Iterable
 import msgspec
 from msgspec.structs import replace
 
-from tidepool.broker.core.accounts.storage import LOST_JOBS, UPLOAD_COUNTER
+from tidepool.broker.core.accounts.storage import LOST_JOBS, LOST_UPLOADS, UPLOAD_COUNTER
 from tidepool.broker.core.jobs import transitions
 from tidepool.broker.core.jobs.records import SUBMISSION_COUNTER
 from tidepool.broker.core.outbox import REVOCATION_COUNTER
@@ -28,6 +28,8 @@ from tidepool.model.reasons import Reason
 # Each recovery opens an era. The era is read off the highest sequence seen, a witness's included, so it rises
 # even if the ledger has lost an earlier recovery too.
 NUMBERS_PER_ERA = 10**9
+# Each counter, and the name under which the numbers that it passes over are noted.
+LOST = {SUBMISSION_COUNTER: LOST_JOBS, UPLOAD_COUNTER: LOST_UPLOADS, REVOCATION_COUNTER: "lost-revocation"}
 RECORDS_PER_BATCH = (900 << 10) // MAX_REPORTED_BYTES
 
 
@@ -73,12 +75,11 @@ def _job_rows(ledger: LedgerRows, floors: Floors) -> list[tuple[str, bytes | Non
 def _last_batch(ledger: LedgerRows, floors: Floors, era: int) -> dict[str, bytes | None]:
     batch = {Table.HALT.key(ONLY): None, Table.FLOORS.key(ONLY): msgspec.msgpack.encode(floors)}
     skipped, step = SkippedNumbers(ledger), era * NUMBERS_PER_ERA
-    for counter in (SUBMISSION_COUNTER, UPLOAD_COUNTER, REVOCATION_COUNTER):
+    for counter, lost in LOST.items():
         last = ledger.row(Table.COUNTER, counter, int) or 0
         # Revocations are compared by age, so those of a later era are higher, whichever ledger it began from.
         new = max(last, step) if counter == REVOCATION_COUNTER else last + step
         batch[Table.COUNTER.key(counter)] = msgspec.msgpack.encode(new)
         batch.update(skipped.widen(counter, last, new))
-        if counter == SUBMISSION_COUNTER:
-            batch.update(skipped.add(LOST_JOBS, last, new))
+        batch.update(skipped.add(lost, last, new))
     return batch

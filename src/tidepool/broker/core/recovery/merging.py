@@ -13,7 +13,7 @@ from blake3 import blake3
 from msgspec.structs import replace
 
 from tidepool.broker.core.accounts.audit import pages_to_add
-from tidepool.broker.core.accounts.storage import UPLOAD_COUNTER
+from tidepool.broker.core.accounts.storage import REVIVED, UPLOAD_COUNTER
 from tidepool.broker.core.core import BrokerCore
 from tidepool.broker.core.jobs import transitions
 from tidepool.broker.core.jobs.archive import rows_in
@@ -23,10 +23,10 @@ from tidepool.broker.core.jobs.records import SUBMISSION_COUNTER
 from tidepool.broker.core.jobs.stored_jobs import StoredJobs
 from tidepool.broker.core.outbox import CUT_AT_BYTES, CUT_AT_WRITES, REVOCATION_COUNTER
 from tidepool.broker.core.recovery import twins
+from tidepool.broker.core.recovery.merged_datasets import merged_datasets
 from tidepool.broker.core.schema import (
     LEAST_SKIP,
     Account,
-    Dataset,
     Inputs,
     Kept,
     LedgerRows,
@@ -85,7 +85,7 @@ class _Merger:
             chance = int.from_bytes(blake3(_encode(sorted(ours.raw(Table.TERM)))).digest())
             self._last_number += LEAST_SKIP + chance % LEAST_SKIP
         self._floors = ours.floors()
-        self._shared_names = {(each.group, each.name) for _, each in ours.rows(Table.DATASET, Dataset)}
+        self._revived: set[str] = set()
         self._skipped = SkippedNumbers(ours)
         self._keys = {
             (each.user, each.key): int(job) for job, each in ours.rows(Table.SUBMISSION, Submission)
@@ -104,7 +104,7 @@ class _Merger:
                 yield {Table.USER.key(user): _encode(replace(account, admin=False))}
         for key, page in pages_to_add(self._ours, self._theirs).items():
             yield {key: page}
-        yield from self._datasets()
+        yield from merged_datasets(self._ours, self._theirs, self._skipped, self._revive, _claim)
         lost = [each for each in self._their_jobs.numbers() if self._skipped.has(SUBMISSION_COUNTER, each)]
         yield from self._links_to_reruns(set(lost))
         for key, row in self._theirs.raw(Table.NOTICE).items():
@@ -121,19 +121,6 @@ class _Merger:
                 revocation
             ):
                 yield {Table.OWED.key(name): _encode(revocation)} | _claim(REVOCATION_COUNTER, int(name))
-
-    def _datasets(self) -> Iterator[Writes]:
-        """Those that were put there. One whose name has been taken here comes back under another."""
-        for _, dataset in self._theirs.rows(Table.DATASET, Dataset):
-            if not self._skipped.has(UPLOAD_COUNTER, dataset.number):
-                continue
-            ours = self._ours.row(Table.DATASET, f"{dataset.owner}/{dataset.name}", Dataset)
-            upload = self._upload(dataset.owner, dataset.bundle)
-            if upload is None or (ours and ours.bundle == dataset.bundle):
-                continue
-            if ours or (dataset.group and (dataset.group, dataset.name) in self._shared_names):
-                dataset = replace(dataset, name=f"{dataset.name[:40]}-{dataset.number}")
-            yield upload | {dataset.key: _encode(dataset)} | _claim(UPLOAD_COUNTER, dataset.number)
 
     def _links_to_reruns(self, lost: set[int]) -> Iterator[Writes]:
         """A job that both ledgers knew lists the reruns that come back, since those stand for it."""
@@ -308,10 +295,20 @@ class _Merger:
         ours, theirs = (ledger.row(Table.INPUTS, name, Inputs) for ledger in (self._ours, self._theirs))
         if ours and ours.whole:
             return {Table.INPUTS.key(name): _encode(replace(ours, is_uncharged=False))}
-        if not (theirs and self._skipped.has(UPLOAD_COUNTER, theirs.number)):
+        if not (theirs and (name in self._revived or self._skipped.has(UPLOAD_COUNTER, theirs.number))):
             return None
         row = _encode(replace(theirs, is_default_image=False, is_default_container=False))
         return {Table.INPUTS.key(name): row} | _claim(UPLOAD_COUNTER, theirs.number)
+
+    def _revive(self, user: UserName, bundle: Bundle) -> Writes:
+        """Even one that this ledger dropped, as the disk that has the other ledger has kept its files."""
+        name = f"{user}/{bundle.digest}"
+        if (upload := self._upload(user, bundle)) is not None:
+            return upload
+        if not (theirs := self._theirs.row(Table.INPUTS, name, Inputs)):
+            return {}
+        self._revived.add(name)
+        return (self._upload(user, bundle) or {}) | _claim(REVIVED, theirs.number)
 
     def _stopped(self, record: JobRecord, submission: Submission, hold: str) -> JobRecord:
         """Hosts were told that there was no such job, so none still runs it."""
