@@ -16,6 +16,8 @@ class Handler(BaseHTTPRequestHandler):
         with suppress(ConnectionError):
             found(self) if callable(found) else self.serve(found)
 
+    do_HEAD = do_GET
+
     def serve(self, content, *, most=None, has_etag=True):
         """With `most`, the connection breaks after so many bytes."""
         if content is None:
@@ -29,7 +31,7 @@ class Handler(BaseHTTPRequestHandler):
         self.begin(206 if start else 200, len(content) - start, **etag)
         self.server.sent += len(body := content[start:][:most])
         self.close_connection = most is not None
-        return self.wfile.write(body)
+        return self.wfile.write(body * (self.command == "GET"))
 
     def begin(self, status, length, **headers):
         self.send_response(status)

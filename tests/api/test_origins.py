@@ -1,6 +1,9 @@
 """A real broker fetches from real servers on loopback."""
 
+import itertools
 import random
+import threading
+import time
 from contextlib import closing
 
 import pytest
@@ -182,3 +185,154 @@ def test_a_small_addition_to_software_is_charged_for_what_is_new(admin, ada, tmp
     assert 100_000 < ada.me().used - len(OLD) < 110_000
     ada.cancel(first), ada.remove(first)
     assert 100_000 < ada.me().used - len(OLD) < 110_000
+
+
+MONDAY, TUESDAY = (f"{day} Jan 2021 10:00:00 GMT" for day in ("Mon, 04", "Tue, 05"))
+
+
+def answer(handler, body, status=200, most=None, **headers):
+    handler.begin(status, len(body), **{name.replace("_", "-"): each for name, each in headers.items()})
+    handler.close_connection = most is not None
+    handler.wfile.write(body[:most])
+
+
+@pytest.mark.parametrize(
+    ("etag", "later", "says_range"),
+    [('"1"', OLD, True), ('"1"', NEW, True), ('""', NEW, True), ('"1"', OLD, False)],
+    ids=["same", "same etag", "empty etag", "unlabelled"],
+)
+def test_a_range_that_comes_with_200_is_not_the_whole(ada, origin, content, etag, later, says_range):
+    def afterwards(handler):
+        first, _, last = handler.headers.get("Range", "0-").removeprefix("bytes=").partition("-")
+        first, last = int(first), int(last or len(later) - 1)
+        span = {"Content_Range": f"bytes {first}-{last}/{len(later)}"} if says_range else {}
+        time = TUESDAY if later is NEW and etag != '""' else MONDAY
+        headers = span if handler.headers["Range"] else {}
+        answer(handler, later[first : last + 1], ETag=etag, Last_Modified=time, **headers)
+
+    def breaking(handler):
+        origin.files["/pub/a"] = afterwards
+        answer(handler, OLD, most=5 * MB, ETag=etag, Last_Modified=MONDAY)
+
+    origin.files["/pub/a"] = breaking
+    assert content(ada.upload_data(f"{origin.url}/pub/a")) == later
+
+
+@pytest.mark.parametrize("status", [200, 206])
+def test_a_part_that_nobody_asked_for_is_refused(ada, origin, status):
+    origin.files["/pub/a"] = lambda handler: answer(handler, b"12", status, Content_Range="bytes 0-1/9")
+    assert "only a part" in refusal(Code.INVALID, ada.upload_data, f"{origin.url}/pub/a")
+
+
+@pytest.mark.parametrize(
+    ("etag", "times"),
+    [('""', (MONDAY, MONDAY)), ('"0"', (MONDAY, TUESDAY)), ('"0"', (None, None))],
+    ids=["empty", "constant", "within a second"],
+)
+def test_an_etag_that_hides_a_change_keeps_no_old_file(ada, origin, content, etag, times):
+    def serve(handler):
+        if handler.headers["If-None-Match"] == etag:
+            return answer(handler, b"", 304, ETag=etag)
+        handler.date_time_string = lambda: TUESDAY if day is None else "Sat, 09 Jan 2021 10:00:00 GMT"
+        return answer(handler, body, ETag=etag, Last_Modified=day or TUESDAY)
+
+    origin.files["/pub/a"] = serve
+    for body, day in zip((b"old", b"new"), times, strict=True):  # noqa: B007
+        assert content(ada.upload_data(f"{origin.url}/pub/a")) == body
+
+
+def test_a_file_that_is_written_over_during_its_download_is_fetched_again(ada, origin, content):
+    def torn(handler):
+        origin.files["/pub/a"] = lambda handler: answer(handler, b"new new", Last_Modified=TUESDAY)
+        answer(handler, b"old new", Last_Modified=MONDAY)
+
+    origin.files["/pub/a"] = torn
+    assert content(ada.upload_data(f"{origin.url}/pub/a")) == b"new new"
+    days = itertools.cycle((MONDAY, TUESDAY))
+    origin.files["/pub/a"] = lambda handler: answer(handler, b"mirrored", Last_Modified=next(days))
+    assert content(ada.upload_data(f"{origin.url}/pub/a")) == b"mirrored"
+
+
+def test_a_web_page_does_not_pass_for_the_file(ada, origin, content):
+    def page(handler):
+        answer(handler, b"<!DOCTYPE html><form>", Content_Type="text/html", Set_Cookie="a" * 9000)
+
+    origin.files = {"/pub/a": redirect("login?then=a"), "/pub/login": page, "/pub/b.csv": page}
+    origin.files["/pub/c.csv"] = lambda handler: answer(handler, b"1,2", Content_Type="text/html")
+    for name in "a", "b.csv":
+        assert "sign in" in refusal(Code.INVALID, ada.upload_data, f"{origin.url}/pub/{name}")
+    assert content(ada.upload_data(f"{origin.url}/pub/login")).endswith(b"<form>")
+    assert content(ada.upload_data(f"{origin.url}/pub/c.csv")) == b"1,2"
+
+
+def test_a_garbled_chunk_and_a_pause_that_is_asked_for_end_in_the_file(ada, origin, content):
+    def garbled(handler):
+        origin.files["/pub/a"] = busy
+        handler.begin(200, None, **{"Transfer-Encoding": "chunked"})
+        handler.wfile.write(b"2\r\nhi\r\n")
+        time.sleep(0.3)
+        handler.wfile.write(b"HTTP/1.1 500 Internal Server Error\r\n\r\n")
+
+    def busy(handler):
+        asked.append(time.monotonic())
+        answer(handler, b"whole", 200 if asked[1:] else 429, Retry_After="2")
+
+    origin.files["/pub/a"], asked = garbled, []
+    assert content(ada.upload_data(f"{origin.url}/pub/a")) == b"whole"
+    assert asked[1] - asked[0] >= 2
+
+
+@pytest.fixture
+def s3(admin, monkeypatch, tmp_path):
+    with serving() as server:
+        settings = {"ENDPOINT_URL": server.url, "ACCESS_KEY_ID": "K", "SECRET_ACCESS_KEY": "S"}
+        settings |= dict.fromkeys(("CONFIG_FILE", "SHARED_CREDENTIALS_FILE"), str(tmp_path / "none"))
+        for name, value in (settings | {"REGION": "eu-west-1", "DEFAULT_REGION": "us-east-2"}).items():
+            monkeypatch.setenv(f"AWS_{name}", value)
+        admin.admin.allow_origin("s3://lab")
+        yield server
+        admin.admin.remove_origin("s3://lab")
+
+
+def test_an_s3_folder_is_not_an_empty_file(ada, s3, content):
+    def serve(handler):
+        if handler.command == "GET":
+            signatures.add(handler.path)
+        elif handler.path in signatures:
+            return answer(handler, b"", 403)
+        return answer(
+            handler, b"", 404 if handler.command == "HEAD" and "reads" in handler.path else 200, ETag='""'
+        )
+
+    s3.files, signatures = {"/lab/reads": serve, "/lab/empty": serve}, set()
+    assert "is a folder" in refusal(Code.INVALID, ada.upload_data, "s3://lab/reads")
+    assert content(ada.upload_data("s3://lab/empty")) == b""
+
+
+def test_an_address_is_signed_for_the_region_that_the_aws_command_reads(ada, s3):
+    s3.files["/lab/a"] = b"a"
+    ada.upload_data("s3://lab/a")
+    assert "%2Feu-west-1%2F" in s3.requests[0]
+
+
+def test_a_download_goes_on_with_the_latest_signature(ada, s3, content):
+    def expiring(handler):
+        first = handler.path
+        s3.files["/lab/a"] = lambda later: later.serve(None if later.path == first else b"a")
+        answer(handler, b"", 503, Retry_After="4")
+
+    s3.files["/lab/a"] = expiring
+    assert content(ada.upload_data("s3://lab/a")) == b"a"
+
+
+def test_what_has_been_fetched_is_renewed_while_the_rest_arrives(ada, origin, monkeypatch):
+    def spy(transport, method, path, *arguments, **options):
+        if path.startswith("/vault/fetched/"):
+            renewed.set()
+        return request(transport, method, path, *arguments, **options)
+
+    request, renewed = Transport.request, threading.Event()
+    monkeypatch.setattr(Transport, "request", spy)
+    monkeypatch.setattr("tidepool.client.renewal.RENEW_SECONDS", 0)
+    origin.files = {"/pub/a": b"a", "/pub/b": lambda it: it.serve(b"b" if renewed.wait(30) else None)}
+    assert ada.submit(TRUE, data=[f"{origin.url}/pub/{name}" for name in "ab"])

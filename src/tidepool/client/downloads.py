@@ -12,8 +12,9 @@ from io import BytesIO
 from pathlib import Path
 
 from tidepool.client.progress import Progress, ignore
+from tidepool.client.renewal import WAIT_SECONDS
 from tidepool.client.transport import Transport
-from tidepool.client.vault import WAIT_SECONDS, move_parts
+from tidepool.client.vault import move_parts
 from tidepool.files import wire
 from tidepool.files.blobs import PART_BYTES, BlobFolder, BlobSource
 from tidepool.files.bundle import Entry, Kind

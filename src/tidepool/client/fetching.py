@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from tidepool.client.calls import Caller
 from tidepool.client.inputs import is_s3, require_address
 from tidepool.client.progress import Progress
+from tidepool.client.renewal import Batch
 from tidepool.client.transport import Transport
 from tidepool.files import blobs, wire
 from tidepool.files.blobs import BlobSource
@@ -22,7 +23,7 @@ from tidepool.files.pack import Description, Packed, imply_directories
 from tidepool.files.sources import clash
 from tidepool.files.unpack import unpack
 from tidepool.model import routes
-from tidepool.model.data import FetchRequest, FetchView
+from tidepool.model.data import HEAD_HEADER, FetchRequest, FetchView
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import Digest
 from tidepool.model.spec import DATA_ENTRY, Bundle
@@ -33,6 +34,7 @@ if TYPE_CHECKING:
 AT_ONCE = 8
 WAIT_SECONDS = 5.0  # a broker answers within a second, once it has found the leader
 PROGRESS_SECONDS = 0.25
+MAX_HEADER_CHARACTERS = 8000  # that a broker reads
 MOST_STARTS = 6  # of one fetch, on brokers that then died or could not store it
 
 
@@ -40,8 +42,10 @@ class Fetcher:
     """It fetches an address once, however often it is asked."""
 
     def __init__(self, transport: Transport, progress: Progress) -> None:
-        self._transport, self._progress = transport, progress
+        self._transport = transport
+        self.progress = progress if isinstance(progress, Batch) else Batch(transport, progress)
         self.bundles: dict[str, Bundle] = {}
+        self.progress.fetched.append(self.bundles)
 
     def fetch(self, address: str) -> Bundle:
         self.fetch_all([address])
@@ -49,19 +53,21 @@ class Fetcher:
 
     def fetch_all(self, addresses: Iterable[str]) -> None:
         views = {each: FetchView() for each in addresses if each not in self.bundles}
-        urls = {each: self._url_of(each) for each in views}
+        for address in views:  # a mistake in the last is found before the first is fetched
+            require_address(address)
+            self._request_for(address)
         stop = threading.Event()
-        if urls:
+        if views:
             self._require_support()
         with ThreadPoolExecutor(AT_ONCE) as threads:
-            pending = {threads.submit(self._follow, each, url, views, stop) for each, url in urls.items()}
+            pending = {threads.submit(self._follow, each, views, stop) for each in views}
             try:
                 while pending:
                     ended, pending = wait(pending, PROGRESS_SECONDS, FIRST_EXCEPTION)
                     for each in ended:
                         each.result()
                     done, total = (sum(getattr(v, n) for v in views.values()) for n in ("done", "total"))
-                    self._progress(done // 2, total // 2)
+                    self.progress(done // 2, total // 2)
             finally:
                 stop.set()
 
@@ -91,16 +97,20 @@ class Fetcher:
         except TidepoolError as error:
             raise _explained(error, "") from None
 
-    def _url_of(self, address: str) -> str:
-        require_address(address)
-        return self._signer.signed(address) if is_s3(address) else address
+    def _request_for(self, address: str) -> tuple[bytes, dict[str, str]]:
+        """Signed anew each time, since the user's credentials may last only minutes."""
+        if not is_s3(address):
+            return msgspec.json.encode(FetchRequest(address)), {}
+        head = self._signer.signed(address, "head_object").partition("?")[2]
+        headers = {HEAD_HEADER: head} if 0 < len(head) < MAX_HEADER_CHARACTERS else {}
+        return msgspec.json.encode(FetchRequest(self._signer.signed(address, "get_object"))), headers
 
-    def _follow(self, address: str, url: str, views: dict[str, FetchView], stop: threading.Event) -> None:
-        path, request = f"/vault/fetches/{os.urandom(12).hex()}", msgspec.json.encode(FetchRequest(url))
-        starts = set()
+    def _follow(self, address: str, views: dict[str, FetchView], stop: threading.Event) -> None:
+        path, starts = f"/vault/fetches/{os.urandom(12).hex()}", set()
         while not stop.is_set():
+            request, headers = self._request_for(address)
             try:
-                answer = self._transport.request("PUT", path, request, wait=WAIT_SECONDS)
+                answer = self._transport.request("PUT", path, request, headers=headers, wait=WAIT_SECONDS)
             except TidepoolError as error:
                 raise _explained(error, address) from None
             view = views[address] = wire.parse(answer.body, FetchView)

@@ -1,5 +1,6 @@
 """Turns an s3:// address into a web address. It is signed here, so the user's keys stay on her machine."""
 
+import os
 import threading
 from typing import Any
 from urllib.parse import quote
@@ -23,27 +24,25 @@ class Signer:
         self._lock = threading.Lock()
         self._clients: dict[bool, Any] = {}
 
-    def signed(self, address: str) -> str:
+    def signed(self, address: str, action: str) -> str:
         """Unsigned if the user has no keys, which does for a public bucket."""
         bucket, key = _split(address)
-        return self._web_address(address, bucket, key, may_sign=True)
+        return self._web_address(address, bucket, key, action, may_sign=True)
 
     def prefix(self, address: str) -> str:
         """That of all the web addresses of what lies below `address`."""
         bucket, key = _split(address)
-        return self._web_address(address, bucket, "k", may_sign=False).removesuffix("k") + quote(
-            key, safe="/*"
-        )
+        return self._web_address(address, bucket, "k", "get_object", may_sign=False).removesuffix(
+            "k"
+        ) + quote(key, safe="/*")
 
-    def _web_address(self, address: str, bucket: str, key: str, may_sign: bool) -> str:
+    def _web_address(self, address: str, bucket: str, key: str, action: str, may_sign: bool) -> str:
         try:
             with self._lock:
                 if may_sign not in self._clients:
                     self._clients[may_sign] = _client(may_sign)
                 names = {"Bucket": bucket, "Key": key}
-                return str(
-                    self._clients[may_sign].generate_presigned_url("get_object", names, SIGNED_SECONDS)
-                )
+                return str(self._clients[may_sign].generate_presigned_url(action, names, SIGNED_SECONDS))
         except (BotoCoreError, ClientError, ValueError) as error:
             raise _unusable(address, error) from None
 
@@ -54,7 +53,9 @@ def _client(may_sign: bool) -> Any:
         session.get_component("credential_provider").remove(name)
     version = "s3v4" if may_sign and session.get_credentials() else botocore.UNSIGNED
     # The mode "auto" would ask that service for the region.
-    return session.create_client("s3", config=Config(signature_version=version, defaults_mode="legacy"))
+    config = Config(signature_version=version, defaults_mode="legacy")
+    # The `aws` command reads that variable first, and botocore not at all.
+    return session.create_client("s3", os.environ.get("AWS_REGION") or None, config=config)
 
 
 def _split(address: str) -> tuple[str, str]:

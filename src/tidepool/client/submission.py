@@ -23,9 +23,10 @@ from tidepool.client.inputs import (
     templates_of,
 )
 from tidepool.client.progress import Progress
+from tidepool.client.renewal import Batch
 from tidepool.client.table import Table, read_finished_table
 from tidepool.client.transport import Transport
-from tidepool.client.vault import Batch, abandon, fetching, upload, upload_container, upload_software
+from tidepool.client.vault import abandon, fetching, upload, upload_container, upload_software
 from tidepool.files.pack import Packed, pack_inputs
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.limits import check_data_names, check_spec

@@ -15,6 +15,7 @@ from tidepool.client.fetching import Fetcher, Joined
 from tidepool.client.input_plan import Source, packed_with_fetched
 from tidepool.client.inputs import is_address
 from tidepool.client.progress import Progress, ignore
+from tidepool.client.renewal import WAIT_SECONDS, Batch
 from tidepool.client.software import software_at
 from tidepool.client.transport import Transport
 from tidepool.files import wire
@@ -29,27 +30,8 @@ if TYPE_CHECKING:
     from tidepool.client.containers.cache import Cached
     from tidepool.client.environments.layers import Environment
 
-WAIT_SECONDS = 3.0  # a broker may have to sync a blob, or get it from another
 QUICK_BYTES_A_SECOND = 2 << 20
 LEAST_TELLING_BYTES = 256 << 10  # a slow link may let fewer through at once
-RENEW_SECONDS = 600.0  # the pool keeps an upload for an hour after its last offer
-
-
-class Batch:
-    """The progress of one submission's uploads. It keeps those that are done while the others move."""
-
-    def __init__(self, transport: Transport, progress: Progress) -> None:
-        self._transport = transport
-        self._progress = progress
-        self._renewed_at = time.monotonic()
-        self.done: dict[str, bytes] = {}  # their manifests, by path
-
-    def __call__(self, done: int, total: int) -> None:
-        self._progress(done, total)
-        if time.monotonic() - self._renewed_at > RENEW_SECONDS:
-            self._renewed_at = time.monotonic()
-            for path, manifest in self.done.items():
-                self._transport.request("PUT", path, manifest, wait=WAIT_SECONDS)
 
 
 @contextmanager
@@ -77,7 +59,7 @@ def upload_inputs(
 ) -> Bundle:
     """Send whatever the vault lacks of these files, each under its name ("." for a directory's contents)."""
     with fetching(transport, progress) as fetcher:
-        return upload(transport, packed_with_fetched(sources, fetcher), progress)
+        return upload(transport, packed_with_fetched(sources, fetcher), fetcher.progress)
 
 
 def upload_software(transport: Transport, path: Path, progress: Progress = ignore) -> Bundle:

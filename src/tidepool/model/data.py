@@ -10,6 +10,7 @@ from tidepool.model.spec import Bundle
 from tidepool.model.views import Request
 
 POOL_PREFIX = "pool:"  # of a dataset's name in `data`
+HEAD_HEADER = "Tidepool-Head-Query"  # of a fetch: the query that signs its address for HEAD
 MAX_URL_CHARACTERS = 8_000  # a signed address with a session's token takes about 2,000
 MAX_PREFIX_CHARACTERS = 500
 MAX_ORIGINS = 500

@@ -25,6 +25,10 @@ class Url(NamedTuple):
         return f"{self.site}{self.path}"[:300]
 
     @property
+    def name(self) -> str:
+        return unquote(self.path.rpartition("/")[2])
+
+    @property
     def whole(self) -> str:
         return f"{self.site}{self.path}" + f"?{self.query}" * bool(self.query)
 

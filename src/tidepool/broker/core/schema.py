@@ -219,6 +219,8 @@ class Fetched(Struct, frozen=True, array_like=True):
 
     source: str  # the hash of its address, without any signature
     etag: str = ""
+    modified: str = ""  # as its server gave it
+    size: int | None = None
 
 
 class Inputs(Struct, frozen=True):

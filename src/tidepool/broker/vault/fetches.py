@@ -56,6 +56,7 @@ class _Fetch:
     as_user: UserName | None
     user: UserName
     url: Url
+    head_query: str = field(default="", repr=False)
     start: str = field(default_factory=lambda: os.urandom(8).hex())
     asked_at: float = 0.0
     claimed: int = 0  # of the quota, until its upload is charged
@@ -75,7 +76,9 @@ class Fetches:
         self._users: dict[UserName, _User] = {}
         self._turns = asyncio.Semaphore(AT_ONCE)
 
-    async def poll(self, token: str, as_user: UserName | None, key: str, address: str) -> FetchView:
+    async def poll(
+        self, token: str, as_user: UserName | None, key: str, address: str, head: str
+    ) -> FetchView:
         """Starts it if it is new. Otherwise no leader is needed, so its client stays with this broker."""
         url, name = parse_url(address), (token, key)
         if not (fetch := self._find(name)):
@@ -83,7 +86,11 @@ class Fetches:
             fetch = self._find(name) or self._start(name, _Fetch(token, as_user, user, url))
         if (fetch.url.unsigned, fetch.as_user) != (url.unsigned, as_user):
             raise TidepoolError(Code.CONFLICT, "That key belongs to a fetch of another address.")
-        fetch.asked_at = time.monotonic()
+        signed = parse_url(f"{url.site}{url.path}?{head}")
+        fetch.asked_at, fetch.url = time.monotonic(), url
+        fetch.head_query = signed.query if head and signed.unsigned == url.unsigned else ""
+        if fetch.download:
+            fetch.download.url, fetch.download.head_query = url, fetch.head_query
         await asyncio.wait([fetch.task], timeout=POLL_SECONDS)
         done, total = (fetch.download.done, fetch.download.total) if fetch.download else (0, 0)
         if not fetch.task.done():
@@ -144,6 +151,7 @@ class Fetches:
             return _patiently(partial(self._ask, AdmitFetch(fetch.token, fetch.as_user, address, source)))
 
         download = fetch.download = Download(fetch.url, file, admit, partial(self._claim, fetch))
+        download.head_query = fetch.head_query
         while bundle := await download.run():
             try:
                 await _patiently(partial(self._ask, KeepFetched(fetch.token, fetch.as_user, bundle.digest)))

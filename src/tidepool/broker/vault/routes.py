@@ -36,7 +36,7 @@ from tidepool.broker.vault.questions import (
 from tidepool.broker.vault.service import Vault
 from tidepool.files import wire
 from tidepool.files.blobs import MAX_BLOB_BYTES
-from tidepool.model.data import FetchRequest
+from tidepool.model.data import HEAD_HEADER, FetchRequest
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import Digest, JobId
 from tidepool.model.job import Stream
@@ -163,8 +163,8 @@ class _Public:
     async def fetch(self, request: web.Request) -> web.Response:
         token, key = bearer_token(request), request.match_info["key"]
         check_range("the length of the request", length_of(request), 1, MAX_FETCH_REQUEST_BYTES)
-        url = wire.parse(await body_of(request), FetchRequest).url
-        return json_response(await self._vault(Vault.fetch, token, acting_as(request), key, url))
+        url, head = wire.parse(await body_of(request), FetchRequest).url, request.headers.get(HEAD_HEADER, "")
+        return json_response(await self._vault(Vault.fetch, token, acting_as(request), key, url, head))
 
     async def get_fetched(self, request: web.Request) -> web.StreamResponse:
         question = ReadFetched(bearer_token(request), acting_as(request), request.match_info["bundle"])

@@ -327,8 +327,8 @@ class Vault:
     ) -> Wanted:
         return Wanted((await self._uploads.offer(token, as_user, digest, blob)).wanted)
 
-    async def fetch(self, token: str, as_user: UserName | None, key: str, url: str) -> FetchView:
-        return await self._fetches.poll(token, as_user, key, url)
+    async def fetch(self, token: str, as_user: UserName | None, key: str, url: str, head: str) -> FetchView:
+        return await self._fetches.poll(token, as_user, key, url, head)
 
     async def copy_part(self, source: Grant, target: Grant, brokers: Brokers, digest: Digest) -> None:
         """From one upload to another of the same user's."""
