@@ -33,6 +33,8 @@ from drills.chaos.trial import Result, run_seed
     "--cut-offs", is_flag=True, help="Also cut campuses off from the brokers, and take their hosts."
 )
 @click.option("--old-hosts", is_flag=True, help="Some hosts run 0.5.1, and half of those are upgraded.")
+@click.option("--long-jobs", is_flag=True, help="Instead, much unsaved work meets stops, on thin links.")
+@click.option("--lost-work", is_flag=True, help="Work that is repeated needs a reason, as with --long-jobs.")
 def main(
     seeds: str,
     jobs: int,
@@ -52,6 +54,8 @@ def main(
     sharing: bool,
     cut_offs: bool,
     old_hosts: bool,
+    long_jobs: bool,
+    lost_work: bool,
 ) -> None:
     """Run the product's cores under seeded faults. Exits 1 if any seed breaks a promise."""
     if not (bounds := re.fullmatch(r"(\d+)(?:-(\d+))?", seeds)) or int(bounds[2] or bounds[1]) < int(
@@ -76,6 +80,8 @@ def main(
         sharing=sharing,
         cut_offs=cut_offs,
         old_hosts=old_hosts,
+        long_jobs=long_jobs,
+        lost_work=lost_work,
     )
     if trace:
         results = [_report(run(seed, click.echo)) for seed in chosen]

@@ -97,6 +97,8 @@ class Agent(Shell):
 
     def tell(self, event: events.Event) -> None:
         self.core.paused_seconds = self.process.slept_seconds
+        if isinstance(event, events.MemoryWanted) or (isinstance(event, events.Lending) and not event.saves):
+            self.machine.cleared_at = self.world.clock.now
         for effect in self.core.handle(event, self.process.now):
             self._do(effect)
         if isinstance(event, events.Lending) and not event.lending:
@@ -133,6 +135,7 @@ class Agent(Shell):
                 self.peers.cancel(effect.id)
             case effects.DropCopy():
                 key = (effect.job, effect.checkpoint)
+                self.world.oracle.work.deleting(self.machine, key)
                 if not self.in_memory.pop(key, None) or key in self.disk.written:  # else it was no vouch
                     self.world.oracle.dropping(self.machine, key)
                 self.disk.written.pop(key, None)

@@ -94,6 +94,9 @@ class Faults:
     def pause_server(self) -> None:
         self._pause(self._random.choice(self._servers), self._duration())
 
+    def pause_controller(self, seconds: float) -> None:
+        self._pause(self._random.choice(list(self._world.controllers.values())), seconds)
+
     def pause_all_servers(self) -> None:
         seconds = self._duration()
         for server in self._servers:

@@ -1,7 +1,10 @@
 """What is true of a lent desktop, whether or not an agent runs on it."""
 
-from drills.chaos.disk import Disk
+from math import inf
+
+from drills.chaos.disk import Disk, Key
 from drills.chaos.layout import Desktop
+from drills.chaos.program import State
 from tidepool.model.job import Cause
 
 
@@ -12,6 +15,7 @@ class Hardware:
         self.former_desktops: list[Desktop] = []
         self.node = node
         self.disk = Disk()
+        self.in_memory: dict[Key, State] = {}
         self.port: object = None  # what answers its peers, while its agent runs
         self.is_dialable = desktop.dialable
         self.is_lent = True
@@ -20,3 +24,7 @@ class Hardware:
         self.trouble: Cause | None = None  # how every start on it fails
         self.declines = self.fails_restores = False  # of snapshots
         self.has_been_broken = False  # so that it may be benched
+        self.silent_until = -inf  # through a fault
+        self.leaves_since = self.left_at = inf  # in good order, until it is back
+        self.reclaimed_at = inf
+        self.cleared_at = -inf  # when its owner last wanted jobs or drafts gone at once

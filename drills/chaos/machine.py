@@ -1,6 +1,7 @@
 """A lent desktop, and the things that can happen to it."""
 
 from collections.abc import Callable
+from math import inf
 from random import Random
 
 from drills.chaos.agent import Agent
@@ -25,6 +26,8 @@ class Machine(Hardware):
         if self.agent and self.agent is self._stopping:  # a restart cuts the stop short
             self._end(self.agent)
         if self.agent is None and not self._is_scrapped:
+            self.silent_until = min(self.silent_until, self._world.clock.now)
+            self.leaves_since = self.left_at = inf
             self.agent = Agent(self._world, self)
             self.port = self.agent.peers
             self.lend(self.is_lent)
@@ -32,6 +35,10 @@ class Machine(Hardware):
     def kill(self, *, silently: bool = False) -> None:
         if agent := self.agent:
             self.agent = self.port = None
+            self.in_memory = {}
+            self._world.oracle.work.destroyed(self)
+            if self.left_at == inf:
+                self.silent_until = inf
             self._befall("its agent ended")
             for worker in agent.workers.values():
                 worker.run.mishap, worker.run.is_executing = "its agent ended", False
@@ -52,6 +59,7 @@ class Machine(Hardware):
         self._befall("its host shut down")
         seen, unseen = (Outcome(Cause.LOST),), (Outcome(Cause.EXITED, 0), Outcome(Cause.EXITED, 1))
         for worker in agent.workers.values():
+            worker.run.was_signalled = True
             worker.signal(
                 random.choice((*(seen if self.desktop.sees_signals else unseen), Outcome(Cause.KILLED)))
             )
@@ -65,17 +73,20 @@ class Machine(Hardware):
 
     def pause(self, *, jobs_too: bool = True, clock_too: bool = False) -> None:
         if self.agent:
+            self.silent_until = inf
             self.agent.process.pause(clock_too=clock_too)
             if jobs_too:
                 self.agent.jobs.pause()
 
     def resume(self) -> None:
         if agent := self.agent:
+            self.silent_until = min(self.silent_until, self._world.clock.now)
             agent.jobs.resume()
             agent.process.resume()
 
     def lend(self, lending: bool, *, may_save: bool = True) -> None:
         self.is_lent = lending
+        self.reclaimed_at = inf if lending else min(self.reclaimed_at, self._world.clock.now)
         if not lending:
             self._befall("its host was reclaimed")
         if agent := self.agent:
@@ -83,6 +94,19 @@ class Machine(Hardware):
             agent.process.run(agent.tell, events.Lending(lending, saves=owner.random() < 0.8 and may_save))
             if not lending and owner.random() < 0.3:
                 agent.process.after(owner.expovariate(1.0), agent.tell, events.MemoryWanted())
+
+    def outgrow_a_job(self) -> None:
+        """It passes its `memory` by so little that it can still be captured."""
+        agent = self.agent
+        for run in (
+            [each.run for each in agent.workers.values() if each.run.is_executing][:1] if agent else ()
+        ):
+            self._world.note("fault: a job passes its memory", run.job)
+            run.mishap = "it passed its limit"
+            assert agent is not None
+            agent.process.run(
+                agent.tell, events.PassedLimit(run.job, run.ticket, Outcome(Cause.MEMORY_LIMIT))
+            )
 
     def become(self, desktop: Desktop) -> None:
         self.former_desktops.append(self.desktop)
@@ -113,6 +137,7 @@ class Machine(Hardware):
     ) -> None:
         if self.agent is agent:
             self._befall("its host shut down")
+            self.leaves_since = min(self.leaves_since, self._world.clock.now)
             for worker in agent.workers.values():
                 worker.run.must_park = True
             agent.process.run(agent.tell, events.Leaving(going))
@@ -122,6 +147,10 @@ class Machine(Hardware):
                 self._stopping = agent
                 self._world.clock.after(0.1, self._stop, agent, going, then)
             else:
+                if agent.process.is_running:
+                    is_erased = going is events.Going.REBOOT and self.desktop.lab in self._world.layout.erased
+                    self._world.oracle.work.leaving(self, is_erased=is_erased)
+                    self.left_at = self._world.clock.now
                 self._end(agent)
                 then()
 

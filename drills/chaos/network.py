@@ -31,10 +31,14 @@ class Network:
         self.unpowered: set[str] = set()
         self.slow: dict[str, float] = {}  # the longest delay of a node's messages
         self.held_until: dict[tuple[str, str], float] = {}  # by sender and receiver
+        self.stalled_at: dict[tuple[str, str], float] = {}  # when a fault last held a path up
         self.ends: dict[End, None] = {}
 
     def passes(self, sender: str, receiver: str) -> bool:
-        return (sender, receiver) not in self.blocked and receiver not in self.unpowered
+        is_blocked = (sender, receiver) in self.blocked
+        if is_blocked or sender in self.slow or receiver in self.slow:
+            self.stalled_at[sender, receiver] = self.clock.now
+        return not is_blocked and receiver not in self.unpowered
 
     def joins(self, one: str, other: str) -> bool:
         return self.passes(one, other) and self.passes(other, one)

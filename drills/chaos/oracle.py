@@ -18,6 +18,7 @@ from drills.chaos.program import Lines, State, digest_of
 from drills.chaos.run import MARGIN_BYTES, Run
 from drills.chaos.stage import Stage
 from drills.chaos.verdict import require
+from drills.chaos.work import WorkAccount
 from tidepool.broker.core import Batch
 from tidepool.broker.core.schema import Kept
 from tidepool.model.fleet import HostState
@@ -56,6 +57,7 @@ class Oracle:
         self.faults_stopped_at = inf
         self.changes_of_state: Counter[str] = Counter()  # by user
         self.lineage = Lineage(world, self.records, self._require)
+        self.work = WorkAccount(world, self.lineage.admits, self._require)
         self._world = world
         self._on: defaultdict[Hardware, list[Run]] = defaultdict(list)
         self._labels: dict[JobId, set[str]] = {}
@@ -218,6 +220,7 @@ class Oracle:
             suits, "placement", f"{run.job} was given to {run.machine.node}, which does not suit it"
         )
         self._check_sharing(run, order.record)
+        self.work.preparing(run)
 
     def speed_on(self, machine: Hardware) -> float:
         """Of its jobs, which share its cores evenly."""
@@ -280,6 +283,7 @@ class Oracle:
             self._require(suits, "platform", f"{job} started on {machine.node}, which cannot resume it")
         most = machine.desktop.slots * max(machine.desktop.jobs_a_core, 1)
         require(executing <= most, "slots", f"{machine.node} runs more than it offers")
+        self.work.starting(run)
 
     def handing_in(self, run: Run, epoch: int) -> None:
         self._require((run.job, epoch) in self._runners, "rule 6", f"a trial of {run.job} shows its work")
@@ -299,6 +303,7 @@ class Oracle:
 
     def captured(self, run: Run, checkpoint: Checkpoint, state: State) -> None:
         self._captures[run.job, checkpoint] = (run, state)
+        self.work.captured(run, checkpoint)
 
     def dropping(self, machine: Hardware, key: Key) -> None:
         self._world.log(machine.node, "deletes", key)
@@ -322,6 +327,7 @@ class Oracle:
         )
 
     def removing(self, run: Run) -> None:
+        self.work.ending(run)
         runner = self.records[run.job].runner
         if self.must_make_way(run):
             self._world.note("a guest gave back the memory that it shared")
@@ -350,6 +356,7 @@ class Oracle:
         self._world.log("ledger", new)
         old = self.records.get(new.id) or JobRecord(new.id, new.user, -1, JobState.QUEUED, new.needs)
         self.records[new.id], self._changed_at[new.id] = new, self._world.clock.now
+        self.work.recorded(old, new)
         self.changes_of_state[new.user] += new.state is not old.state
         if new.state is not old.state:
             self._state_since[new.id] = self._world.clock.now

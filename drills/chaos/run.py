@@ -34,4 +34,8 @@ class Run:
     was_crowded_out: bool = False  # and they came to need it
     met_a_broken_host: bool = False
     captured_ahead: int = 0  # the number of its one capture out of turn, unless that has failed
+    stepped_at: float = 0.0
+    was_signalled: bool = False  # by its host's shutdown, which then leaves nothing to capture
+    is_written_off: bool = False  # by its user's hold, or by a failure of its job
+    outrun_by: "Run | None" = None  # the latest instance that started with less of the work
     lacks_disk_until: float = -inf  # for its snapshots. It is infinite from a failure until the next success.

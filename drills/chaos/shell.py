@@ -30,7 +30,7 @@ class Shell(ABC):
         self.known = disk.known
         self.process = world.new_process(machine.node)
         self.jobs = world.new_process(machine.node)  # which a pause of the agent may leave running
-        self.in_memory: dict[Key, State] = {}
+        self.in_memory = machine.in_memory
         self.bases: dict[Key, Checkpoint] = {}  # of the captures that it holds only a delta of
         self.is_old = machine.desktop.is_old
         checks_late = machine.checks_late and not self.is_old

@@ -16,6 +16,7 @@ from drills.chaos.duties import SOON_SECONDS, Duties, could_have_ended
 from drills.chaos.faults import Faults
 from drills.chaos.ill_timed import hold_up_surplus_orders, stop_a_job_at_a_bad_time
 from drills.chaos.layout import SLOT, random_layout
+from drills.chaos.long_jobs import run_long_jobs, thin_layout
 from drills.chaos.network_faults import network_faults, raise_barriers
 from drills.chaos.old_hosts import with_old_hosts
 from drills.chaos.planned_stops import plan_stops
@@ -68,6 +69,8 @@ def run_seed(
     sharing: bool = False,
     cut_offs: bool = False,
     old_hosts: bool = False,
+    long_jobs: bool = False,
+    lost_work: bool = False,
 ) -> Result:
     """Of every ten seeds, two fail only servers, and one brings back an old ledger.
 
@@ -76,9 +79,11 @@ def run_seed(
     random = Random(f"chaos {seed}")
     only_servers = seed % 10 in (0, 5)
     layout = random_layout(random, may_move_jobs=not only_servers)
+    if long_jobs:
+        only_servers, layout = False, thin_layout(random)
     if crowd:
         only_servers, layout = False, with_late_closings(layout, random)
-    if snapshots:
+    if snapshots and not long_jobs:
         layout = with_unlike_hosts(layout, random)
     if reboots:
         only_servers, layout = False, with_erased_labs(layout, random)
@@ -91,6 +96,7 @@ def run_seed(
         force_setattr(layout.tuning, "dear_seconds_a_gigabyte", -1.0)
     world = World(with_a_large_lab(layout) if damage and seed % 10 > 6 else layout, seed, trace)
     world.oracle.hosts_are_sound = only_servers
+    world.oracle.work.is_binding = lost_work or long_jobs
     if networks:
         raise_barriers(world, random)
     world.log(world.layout)
@@ -107,6 +113,9 @@ def run_seed(
                 upgrade_hosts(world, Random(f"upgrades {seed}"), FAULT_SECONDS)
             if dear_writes:
                 plan_stops(world, users, Random(f"stops {seed}"), FAULT_SECONDS)
+            if long_jobs:
+                run_long_jobs(world, random, users)
+                return Result(seed, "", "", world.clock.now, world.reached)
             _run(
                 world,
                 random,

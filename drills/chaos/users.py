@@ -55,6 +55,10 @@ class Users:
             self._later(self._rescuing.uniform(0, seconds), self._rescue)
         world.log("users begin")
 
+    def submit(self, count: int) -> None:
+        for _ in range(count):
+            self._later(self._random.uniform(0, 5), self._submit)
+
     async def call(self, use: Callable[[BrokerCore], T]) -> T | TidepoolError:
         """Repeats the request for as long as its outcome is unknown (rule 10)."""
         while True:

@@ -241,6 +241,7 @@ class Worker:
             while self._stands:
                 await sleep(program.step_seconds)
             run.lines += (f"{run.ticket}:{len(run.lines)}",)
+            run.stepped_at = self._world.clock.now
             if random.random() < program.fail_chance:
                 return self._exit(Outcome(Cause.EXITED, 1))
             if 2 * len(run.lines) > program.steps and program.memory > self._order.record.needs.memory:
