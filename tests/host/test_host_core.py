@@ -567,3 +567,11 @@ def test_a_host_falls_idle_when_a_reclaim_turns_away_all_that_it_had_of_a_job():
     assert host.core.is_busy
     host.tell(events.Lending(False))
     assert not host.core.is_busy
+
+
+@pytest.mark.parametrize("failure", [Outcome(Cause.EXITED, 1), Outcome(Cause.MISSING_RESULT, 0)])
+def test_a_failure_that_another_lab_may_yet_try_is_never_saved_as_the_end(failure):
+    host = Script().run()
+    assert host.step(events.Stopped, failure) + host.wait(10 * SLOW_END_SECONDS) == "UploadEnd"
+    assert host.step(events.ResultsRefused, "full") == "Remove"
+    assert host.instance.ending.outcome.cause is Cause.OVER_QUOTA

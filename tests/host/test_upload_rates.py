@@ -145,3 +145,21 @@ async def test_a_save_is_brought_forward_by_as_much_output_as_the_controller_say
     await host.run(QUEUED, replace(SPEC, command=("sh", "-c", script)))
     host.channel.send(Due("7", 1, 1, 3600.0, 3600.0, most_output=100_000))
     await asyncio.wait_for(host.says(Holding, lambda held: held.instance.uploading), 30)
+
+
+@pytest.mark.parametrize("other", [0, 50_000])
+async def test_an_upload_follows_its_rate_after_another_has_come_and_gone(other):
+    """As the capture of a slow end does, while the results wait."""
+    announced = []
+    both = uploads.Uploads(announced.append)
+    with both.of(1 << 20) as results:
+        both.set_rate(0)
+        waiting = asyncio.ensure_future(results.pay(1 << 20))
+        await asyncio.sleep(0)
+        with both.of(other) as output:
+            both.set_rate(1000)
+            assert output.rate == results.rate == 1000
+        assert both.is_under_way and 0 not in announced
+        both.set_rate(ANY_RATE)
+        await asyncio.wait_for(waiting, 10)
+    assert (announced[0], announced[-1], both.is_under_way) == (1 << 20, 0, False)

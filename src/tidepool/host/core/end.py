@@ -21,8 +21,7 @@ SUCCESS_DOUBT_SECONDS = 0.25
 FAILURE_DOUBT_SECONDS = 1.0
 
 OWN_CAUSES = frozenset({Cause.EXITED, Cause.MISSING_RESULT})  # unless a signal has gone unseen
-_FINAL_CAUSES = OWN_CAUSES | {Cause.TIME_LIMIT}
-UPLOADED_CAUSES = _FINAL_CAUSES | {Cause.KILLED, Cause.CANNOT_START}
+UPLOADED_CAUSES = OWN_CAUSES | {Cause.TIME_LIMIT, Cause.KILLED, Cause.CANNOT_START}
 
 
 class Stage(Enum):
@@ -46,9 +45,13 @@ class End:
         self.capture_at = inf  # if the upload is still going on then
 
     def may_be_captured(self, *, is_resumable: bool) -> bool:
-        """A failed job's directory must not take the place of a checkpoint that it could be resumed from."""
+        """A saved end is final, so it must be one that no retry and no second lab would follow.
+
+        Nor may a failed job's directory take the place of a checkpoint that it could be resumed from.
+        """
         assert self.outcome is not None
-        return self.outcome.is_success or (self.outcome.cause in _FINAL_CAUSES and not is_resumable)
+        is_final = self.outcome.cause is Cause.TIME_LIMIT or self.outcome.is_of_leftovers
+        return self.outcome.is_success or (is_final and not is_resumable)
 
     def reach(self, outcome: Outcome) -> None:
         assert self.stage is Stage.OPEN, (self.stage, outcome)

@@ -1,5 +1,6 @@
 """Keeps an instance's uploads, of output or results, to the rate that its controller grants."""
 
+import asyncio
 import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
@@ -26,13 +27,14 @@ class _Allowance:
         return fits
 
 
-class _Upload(Pacer):
+class _Booking(Pacer):
     def __init__(
         self, allowance: _Allowance, book: Callable[[], None], is_alone: Callable[[], bool], lone_rate: int
     ) -> None:
         self._lone_rate = lone_rate
         super().__init__(self._ungranted_rate)
         self._allowance, self._book, self._is_alone = allowance, book, is_alone
+        self._turn = asyncio.Lock()
         self.is_booked = False
 
     @property
@@ -45,7 +47,8 @@ class _Upload(Pacer):
                 return
             self.is_booked = True
             self._book()
-        await super().pay(size)
+        async with self._turn:  # or a large upload could starve a small one
+            await super().pay(size)
 
     def try_admit(self, size: int) -> float:
         if self._is_alone():  # whatever it was granted has lapsed, and nobody will grant it more
@@ -54,7 +57,7 @@ class _Upload(Pacer):
 
 
 class Uploads:
-    """They come one at a time."""
+    """Those that overlap share one booking, since the controller grants a job one rate."""
 
     def __init__(
         self,
@@ -66,24 +69,31 @@ class Uploads:
         self._is_alone = is_alone
         self._lone_rate = lone_rate
         self._allowance = _Allowance(lone_rate)
-        self._upload: _Upload | None = None
+        self._booking: _Booking | None = None
+        self._sizes: list[int] = []
 
     @property
     def is_under_way(self) -> bool:
         """May be asked on any thread."""
-        return self._upload is not None
+        return self._booking is not None
 
     def set_rate(self, rate: int) -> None:
-        if self._upload:
-            self._upload.rate = rate
+        if self._booking:
+            self._booking.rate = rate
 
     @contextmanager
     def of(self, size: int) -> Iterator[Pacer]:
-        upload = _Upload(self._allowance, lambda: self._announce(size), self._is_alone, self._lone_rate)
-        self._upload = upload
+        booking = self._booking or _Booking(self._allowance, self._tell, self._is_alone, self._lone_rate)
+        self._booking = booking
+        self._sizes.append(size)
         try:
-            yield upload
+            yield booking
         finally:
-            self._upload = None
-            if upload.is_booked:
-                self._announce(0)
+            self._sizes.remove(size)
+            if not self._sizes:
+                self._booking = None
+            if booking.is_booked:
+                self._tell()
+
+    def _tell(self) -> None:
+        self._announce(sum(self._sizes))
