@@ -147,8 +147,8 @@ class ImitatedHost:
         if isinstance(order, events.Order):
             self._tell(order)
 
-    def welcomed(self, *, can_save: bool) -> None:
-        self._tell(events.Welcomed(can_save))
+    def welcomed(self, welcome: Welcome) -> None:
+        self._tell(events.Welcomed(welcome.can_save, welcome.is_erased))
 
     def stand_down(self) -> None:
         self._tell(events.Revoked())

@@ -101,7 +101,7 @@ class Host(ImitatedHost):
             self.send(self.hello())
             self._later(random.random() * hosts.BUSY_BEAT_SECONDS, self._beat)
         elif isinstance(message, hosts.Welcome):
-            self.welcomed(can_save=True)
+            self.welcomed(message)
         elif not isinstance(message, hosts.Beat | hosts.TurnAway | hosts.WakeHosts):
             self._shifted[message.job] = 0, 1.0
             self.obey(message)

@@ -178,6 +178,7 @@ class Visit:
                 return self.end.close()
             agent.known = replace(agent.known, generation=message.generation, controllers=message.controllers)
             agent.witness(message.stamp)
+            agent.tell(events.Welcomed(message.can_save, message.is_erased))
             self._link.serves_alone = message.is_alone
             if self.is_served:
                 self._link.review()

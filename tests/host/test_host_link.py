@@ -46,7 +46,7 @@ class Host:
         self.orders = asyncio.Queue()
         self.obey = self.orders.put_nowait
 
-    def welcomed(self, can_save):
+    def welcomed(self, welcome):
         pass
 
     def hello(self):

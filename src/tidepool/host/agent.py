@@ -57,6 +57,7 @@ from tidepool.model.host_messages import (
     TransferFailed,
     Vitals,
     WakeHosts,
+    Welcome,
 )
 from tidepool.model.ids import Address, JobId, Ticket
 from tidepool.model.job import FINAL_STATES
@@ -217,8 +218,8 @@ class Agent:
         else:
             self.tell(order)
 
-    def welcomed(self, *, can_save: bool) -> None:
-        self.tell(events.Welcomed(can_save))
+    def welcomed(self, welcome: Welcome) -> None:
+        self.tell(events.Welcomed(welcome.can_save, welcome.is_erased))
 
     def stand_down(self) -> None:
         for worker in self._workers.values():

@@ -229,6 +229,7 @@ class Welcome(Message, frozen=True):
     inside: dict[Address, Address] = {}  # where the campus's own servers listen, by what they advertise
     can_save: bool = False  # not if it or the leader is of 0.4.0, and would forget a snapshot's platform
     is_alone: bool = False  # it has no broker, so the host goes on looking for a controller that has
+    is_erased: bool = False  # each boot empties the host's disk
 
 
 class Summons(Message, frozen=True):

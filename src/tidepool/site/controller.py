@@ -32,6 +32,7 @@ from tidepool.model.site_messages import (
     Directory,
     FromCampus,
     KnownSave,
+    Plans,
     Roster,
     SiteHello,
     Stranger,
@@ -188,9 +189,10 @@ class ControllerCore:
         campus.state.leader_offset = None if message.wall is None else message.wall - now
         was_alone = campus.state.is_alone
         campus.from_broker(message.items, message.stamp, now)
-        for connection, each in self._open.items() if was_alone else ():
-            if each.campus is campus:
-                self._effects.append(ToConnection(connection, self._welcome(name)))
+        has_plans = any(isinstance(item, Assign | Plans) for item in message.items)
+        for each in self._open.values() if was_alone or has_plans else ():
+            if each.campus is campus and (was_alone or each.is_erased != each.host.lab.is_erased):
+                self._effects.append(self._welcome(each))
         for item in message.items:
             if isinstance(item, Assign | Directory):
                 for info in item.hosts:
@@ -250,7 +252,7 @@ class ControllerCore:
         self._sessions[name] = self._open[connection] = session
         self._liveness.expect(name, IDLE_BEAT_SECONDS, now)
         self._effects += [
-            ToConnection(connection, self._welcome(campus)),
+            self._welcome(session),
             Probe(connection, campus, name, address),
         ]
         core.host_joined(host, hello, address, now)
@@ -356,7 +358,7 @@ class ControllerCore:
                 if must_look:
                     self._dismiss(session, TurnAway("This controller has lost touch with the brokers."))
             elif session.campus in newly_alone:
-                self._effects.append(ToConnection(session.connection, self._welcome(session.host.lab.campus)))
+                self._effects.append(self._welcome(session))
 
     def _notice_lag(self, now: float) -> None:
         self._was_away |= now > self._awake_at + SITE_SILENCE_SECONDS
@@ -389,8 +391,7 @@ class ControllerCore:
                 self._effects += [ToConnection(each, farewell) for each in self._room.clear(name)]
         self._place_servers()
         if moved:
-            for connection, session in self._open.items():
-                self._effects.append(ToConnection(connection, self._welcome(session.host.lab.campus)))
+            self._effects += map(self._welcome, self._open.values())
 
     def _take_campus(self, message: ToCampus, assign: Assign, now: float) -> None:
         name = message.campus
@@ -465,7 +466,8 @@ class ControllerCore:
             return TurnAway(CLONE, needs_person=True)
         return TurnAway("An earlier run of this host's agent still seems to be connected.")
 
-    def _welcome(self, campus: CampusName) -> Welcome:
+    def _welcome(self, session: Session) -> ToConnection:
+        campus, session.is_erased = session.host.lab.campus, session.host.lab.is_erased
         generation, stamp = self._appointed[campus]
         sparing = len(self._open) > MANY_HOSTS
         roster = self._roster
@@ -475,7 +477,7 @@ class ControllerCore:
         )
         deputy, inside = _deputies(roster).get(campus), roster.inside.get(campus, {})
         servers = roster.controllers, roster.brokers
-        return Welcome(
+        welcome = Welcome(
             generation,
             *servers,
             stamp,
@@ -486,7 +488,9 @@ class ControllerCore:
             inside,
             roster.can_save,
             is_alone=self._campuses[campus].state.is_alone,
+            is_erased=session.is_erased,
         )
+        return ToConnection(session.connection, welcome)
 
     def _dismiss(self, session: Session, farewell: TurnAway) -> None:
         if session.is_open:

@@ -43,4 +43,5 @@ class Session:
     stamp: Stamp | None = None  # the latest that it was sent on a beat
     stamp_due_at: float = 0.0
     was_dialled: bool = False
+    is_erased: bool = False  # by its latest welcome
     contested_at: float | None = None  # when another run first came under the same name

@@ -249,6 +249,7 @@ class Probed(Struct, frozen=True):
 
 class Welcomed(Struct, frozen=True):
     can_save: bool  # whether that controller can save what this host captures
+    is_erased: bool = False  # as in `Welcome`
 
 
 class Going(StrEnum):

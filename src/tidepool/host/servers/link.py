@@ -55,7 +55,7 @@ class Host(Protocol):
 
     def obey(self, order: JobOrder) -> None: ...
 
-    def welcomed(self, *, can_save: bool) -> None: ...
+    def welcomed(self, welcome: Welcome) -> None: ...
 
     def stand_down(self) -> None: ...
 
@@ -317,7 +317,7 @@ class ControllerLink:
         self._near_brokers = welcome.near_brokers
         self._handshake_seconds = welcome.deputy_within
         self._deputy.move_to(welcome.deputy, welcome.deputy_within)
-        self._host.welcomed(can_save=welcome.can_save)
+        self._host.welcomed(welcome)
         self._serves_alone = welcome.is_alone
         if line is self._serving:
             self._review()
