@@ -89,6 +89,8 @@ class Machine(Hardware):
         self.reclaimed_at = inf if lending else min(self.reclaimed_at, self._world.clock.now)
         if not lending:
             self._befall("its host was reclaimed")
+            for worker in self.agent.workers.values() if self.agent else ():
+                worker.run.was_reclaimed = True
         if agent := self.agent:
             owner = Random(f"{self.node} {self._world.clock.now}")  # so that the rest draw as they would
             agent.process.run(agent.tell, events.Lending(lending, saves=owner.random() < 0.8 and may_save))

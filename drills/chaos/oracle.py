@@ -283,7 +283,7 @@ class Oracle:
             self._require(suits, "platform", f"{job} started on {machine.node}, which cannot resume it")
         most = machine.desktop.slots * max(machine.desktop.jobs_a_core, 1)
         require(executing <= most, "slots", f"{machine.node} runs more than it offers")
-        self.work.starting(run)
+        self.work.starting(run, self.output(self.records[job]))
 
     def handing_in(self, run: Run, epoch: int) -> None:
         self._require((run.job, epoch) in self._runners, "rule 6", f"a trial of {run.job} shows its work")

@@ -35,6 +35,7 @@ class Run:
     met_a_broken_host: bool = False
     captured_ahead: int = 0  # the number of its one capture out of turn, unless that has failed
     stepped_at: float = 0.0
+    was_reclaimed: bool = False
     was_signalled: bool = False  # by its host's shutdown, which then leaves nothing to capture
     is_written_off: bool = False  # by its user's hold, or by a failure of its job
     outrun_by: "Run | None" = None  # the latest instance that started with less of the work

@@ -106,7 +106,13 @@ class WorkAccount:
         for runs in self._runs.values():
             runs[:] = [run for run in runs if run.machine is not machine]
 
-    def starting(self, run: Run) -> None:
+    def starting(self, run: Run, committed: Lines) -> None:
+        run.stepped_at = self._world.clock.now
+        if run.lines[: len(committed)] == committed:  # or a cut-off controller has made a trial in vain
+            self._account_for(run)
+        self._runs[run.job].append(run)
+
+    def _account_for(self, run: Run) -> None:
         now, since = self._world.clock.now, self._ordered_at[run]
         passed_over = [
             Discard(each, now, now - each.run.stepped_at, self._why_not_from(each, since, run.machine))
@@ -131,8 +137,6 @@ class WorkAccount:
             if len(each.work.lines) > len(run.lines):
                 self._settled.add((each.work.run, len(each.work.lines)))
                 each.work.run.outrun_by = run
-        self._runs[run.job].append(run)
-        run.stepped_at = now
 
     def _existing(self, job: JobId) -> Iterator[Work]:
         for run in self._runs[job]:
@@ -175,7 +179,7 @@ class WorkAccount:
             return FAULT
         if machine.cleared_at >= since - NOTICE_SECONDS or since >= machine.left_at + LATE_SECONDS:
             return OWNER
-        if work.checkpoint is None and not (run.is_executing or self._can_capture(run)):
+        if work.checkpoint is None and not ((target and run.is_executing) or self._can_capture(run)):
             return UNUSABLE
         usable = [
             each
@@ -191,17 +195,18 @@ class WorkAccount:
         since -= NOTICE_SECONDS
         if machine.is_revoked or machine.silent_until >= since:
             return True
-        site, stalled_at = f"{machine.desktop.campus}-site", self._world.network.stalled_at
-        paths = [{machine.node, site}, {machine.node, target and target.node}]
-        if target is None or target.desktop.campus != machine.desktop.campus:
-            paths += [{site, f"broker{each + 1}"} for each in range(self._world.layout.brokers)]
-        return any(at >= since and set(path) in paths for path, at in stalled_at.items())
+        sites = {f"{each.desktop.campus}-site" for each in (machine, target) if each}
+        paths = [{machine.node, other} for other in (*sites, target and target.node)]
+        if target is None or len(sites) > 1:
+            brokers = [f"broker{number + 1}" for number in range(self._world.layout.brokers)]
+            paths += [{site, broker} for site in sites for broker in brokers]
+        return any(at >= since and set(path) in paths for path, at in self._world.network.stalled_at.items())
 
     def _can_capture(self, run: Run) -> bool:
         machine, program = run.machine, run.program
         if run.platform and self._world.layout.imitates_snapshots:
             return not (machine.declines or machine.disk.is_full)
-        return machine.is_lent and 0 < program.safe_every * program.step_seconds < EXIT_SECONDS
+        return not run.was_reclaimed and 0 < program.safe_every * program.step_seconds < EXIT_SECONDS
 
     def _seconds_to_fetch(self, work: Work, target: Hardware) -> float:
         plans, is_far = self._world.layout.plans, work.machine.desktop.campus != target.desktop.campus
