@@ -206,10 +206,8 @@ def restore(
         raise click.UsageError("--backup-only reads no folder, so leave out --salvage.")
     source, directory = BackupFolder(place, key=key), directory.absolute()
     with making(Role.BROKER, directory, service):
-        olds = _old_folders(source, directory, salvage)
-        summary = _run(
-            restore_backup(source, directory, [] if backup_only else olds, revokes_tokens=revoke_tokens)
-        )
+        olds = _old_folders(source, directory, salvage, backup_only)
+        summary = _run(restore_backup(source, directory, olds, revokes_tokens=revoke_tokens))
         click.echo(f"Restored {_reached(summary)}.")
         broker = Folder.load(directory)
         write_admin_file(broker)
@@ -246,14 +244,18 @@ def merge(place: Path, directory: Path, key: bytes | None = None) -> None:
     click.echo(f"Read {_described(summary)}. Start {broker.name}, and the pool takes in those that it lost.")
 
 
-def _old_folders(source: "BackupFolder", directory: Path, named: tuple[Path, ...]) -> list[Path]:
-    """The old brokers' folders, once any that is in `directory` has been moved aside."""
+def _old_folders(
+    source: "BackupFolder", directory: Path, named: tuple[Path, ...], reads_none: bool
+) -> list[Path]:
+    """The old brokers' folders to read, once any that is in `directory` has been moved aside."""
     import uvloop
 
-    from tidepool.broker.backup.old_folders import folders_near, may_be_moved, move_aside
+    from tidepool.broker.backup.old_folders import folders_near, may_be_moved, move_aside, require_tools
     from tidepool.broker.backup.restore import require_stopped
 
     taken, real = source.read(), directory.resolve()
+    if not reads_none:
+        require_tools([*folders_near(directory, taken), *named])
     if may_be_moved(directory, taken):
         for each in (source.path, *named):
             if real in each.resolve().parents:
@@ -261,7 +263,8 @@ def _old_folders(source: "BackupFolder", directory: Path, named: tuple[Path, ...
         uvloop.run(require_stopped(taken.records))
         named = tuple(each.absolute() for each in named if each.resolve() != real)
         click.echo(f"Moved the old folder to {move_aside(directory)}.")
-    return list({each.resolve(): each for each in (*folders_near(directory, taken), *named)}.values())
+    found = {each.resolve(): each for each in (*folders_near(directory, taken), *named)}
+    return [] if reads_none else list(found.values())
 
 
 def _reached(summary: "Summary") -> str:

@@ -1,5 +1,6 @@
 """Finds the old brokers' folders that a restore reads, and clears the place of the new one."""
 
+import errno
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager, suppress
 from itertools import count
@@ -7,14 +8,45 @@ from pathlib import Path
 
 from tidepool.broker.backup.folder import Backup, given_back
 from tidepool.broker.ledger.interface import LedgerDamaged
+from tidepool.broker.replication.process import OLDEST_ETCD, has_etcd
+from tidepool.broker.replication.storage import needs_etcd
 from tidepool.broker.vault.disk import Disk
 from tidepool.durable import TEMPORARY_PREFIX, sync_directory
-from tidepool.model.errors import TidepoolError
+from tidepool.model.errors import Code, TidepoolError
 from tidepool.node.checked_file import read_checked
 from tidepool.node.folder import Layout, PoolKeys
 
 UNREADABLE = (TidepoolError, LedgerDamaged, OSError)
 _INSIDE = "old-"  # a mount point cannot be renamed, so what it holds is moved into it
+_NOT_DAMAGE = (errno.EACCES, errno.EPERM, errno.ENOSPC, errno.EDQUOT, errno.EMFILE, errno.ENOMEM)
+
+
+class _CannotRead(TidepoolError):
+    pass
+
+
+def cannot_read(folder: Path, why: str) -> TidepoolError:
+    return _CannotRead(
+        Code.UNFIT_MACHINE,
+        f"Nothing is restored, since {folder} may be sound and cannot be read here: {why}. Then restore "
+        "again. To go on without its jobs, move it elsewhere.",
+    )
+
+
+def stop_unless_damage(folder: Path, error: Exception) -> None:
+    """Going on would drop what is still on that disk."""
+    if isinstance(error, _CannotRead):
+        raise error
+    if isinstance(error, OSError) and error.errno in _NOT_DAMAGE:
+        raise cannot_read(folder, str(error))
+    if isinstance(error, TidepoolError) and error.code is Code.UNKNOWN_FORMAT:
+        raise cannot_read(folder, "a later Tidepool wrote it. Install that")
+
+
+def require_tools(folders: Sequence[Path]) -> None:
+    if (folder := next((each for each in folders if needs_etcd(Layout(each).data)), None)) and not has_etcd():
+        version = ".".join(map(str, OLDEST_ETCD))
+        raise cannot_read(folder, f"it needs etcd {version} or newer. Run `sudo apt install etcd-server`")
 
 
 def has_vault(folder: Path) -> bool:
@@ -90,6 +122,7 @@ def readable_vaults(folders: Sequence[Path], warnings: list[str]) -> list[Path]:
             with opened_vault(folder) as vault:
                 list(vault.namespaces())
         except UNREADABLE as error:
+            stop_unless_damage(folder, error)
             warnings.append(f"The vault in {folder} cannot be read: {error}")
         else:
             readable.append(folder)

@@ -12,19 +12,33 @@ from pathlib import Path
 from tempfile import TemporaryDirectory
 from typing import NamedTuple
 
-from tidepool.broker.backup.old_folders import UNREADABLE, has_vault, opened_vault
+from msgspec.msgpack import encode
+
+from tidepool.broker.backup.old_folders import (
+    UNREADABLE,
+    cannot_read,
+    has_vault,
+    opened_vault,
+    stop_unless_damage,
+)
+from tidepool.broker.core.accounts.storage import LOST_JOBS
 from tidepool.broker.core.jobs.records import SUBMISSION_COUNTER
+from tidepool.broker.core.recovery.acceptance import LOST
 from tidepool.broker.core.recovery.merging import merge
 from tidepool.broker.core.schema import LedgerRows, SkippedNumbers, Table
 from tidepool.broker.ledger import cold
 from tidepool.broker.ledger.checksum import position, terms
 from tidepool.broker.ledger.interface import Record
 from tidepool.broker.replication.lineage import has, last_write
+from tidepool.broker.replication.process import EtcdUnfit
 from tidepool.broker.replication.storage import Storage, set_aside_name
+from tidepool.broker.room import NoRoom
 from tidepool.broker.vault.namespace import Namespace
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.revocations import Revocation
 from tidepool.node.folder import Layout
+
+_PASSED_OVER = (SUBMISSION_COUNTER, LOST_JOBS)
 
 
 class OldLedger(NamedTuple):
@@ -90,17 +104,30 @@ def _join(rolled: Rolled, tips: list[OldLedger]) -> None:
                 f"The ledger in {other.folder} was given up before the backup, and is left."
             )
             continue
-        ledger: dict[str, bytes | None] = dict(rolled.records)
-        for writes in merge(rolled.records, other.records, set_aside_name(other.records)):
-            ledger |= writes
-        rolled.records = [(key, value) for key, value in ledger.items() if value is not None]
+        rolled.records = _merged(rolled.records, other.records)
         rolled.folders += [other.folder] if other.folder else []
 
 
 def _can_take(ours: list[Record], theirs: list[Record]) -> bool:
-    """A merge brings back only the jobs whose ids this ledger has skipped, or has not come to."""
-    last = _last_id(theirs)
-    return last >= _last_id(ours) or SkippedNumbers(LedgerRows(ours)).has(SUBMISSION_COUNTER, last + 1)
+    """A merge brings back only the jobs whose ids this ledger has passed over, or has not come to."""
+    last, skipped = _last_id(theirs), SkippedNumbers(LedgerRows(ours))
+    return last >= _last_id(ours) or any(skipped.has(each, last + 1) for each in _PASSED_OVER)
+
+
+def _merged(ours: list[Record], theirs: list[Record]) -> list[Record]:
+    """What a restore passed over counts as skipped, but only meanwhile: files under those are kept."""
+    rows, ledger = LedgerRows(ours), dict[str, bytes | None](ours)
+    lost = dict[str, bytes]()
+    for counter, name in LOST.items():
+        ranges = {each: last for each, last in rows.raw(Table.SKIPPED).items() if each.startswith(f"{name}/")}
+        if not ranges and rows.floors().sequence and _last_id(theirs) < _last_id(ours):  # by 0.6.0
+            ranges = {f"{name}/1": encode(LedgerRows(theirs).row(Table.COUNTER, counter, int) or 0)}
+        for each, last in ranges.items():
+            if (key := Table.SKIPPED.key(counter + each.removeprefix(name))) not in ledger:
+                lost[key] = last
+    for writes in merge([*ours, *lost.items()], theirs, set_aside_name(theirs)):
+        ledger |= writes
+    return [(key, value) for key, value in ledger.items() if value is not None]
 
 
 def _last_id(records: list[Record]) -> int:
@@ -115,16 +142,29 @@ async def _ledgers_in(folder: Path, scratch: Path, warnings: list[str]) -> list[
     """The folder's own, and any that it has set aside. They are read from a copy, which reading changes."""
     if not (files := Layout(folder).data / "ledger").is_dir():
         return []
+
+    def copy_file(source: str, target: str) -> None:
+        try:
+            shutil.copyfile(source, target)
+        except OSError as error:
+            stop_unless_damage(folder, error)
+            raise
+
     try:
         with TemporaryDirectory(dir=scratch) as copy:
             with suppress(shutil.Error):  # a file that cannot be read may have a sound spare
-                shutil.copytree(files, Path(copy, "ledger"), copy_function=shutil.copyfile)
+                shutil.copytree(files, Path(copy, "ledger"), copy_function=copy_file)
             for path in Path(copy).rglob("*"):
                 path.chmod(0o700)
             storage = Storage(Path(copy))
             storage.on_damage = lambda what: warnings.append(f"In {folder}, {what}.")
             found = [await storage.salvage({}), *storage.set_aside().values()]
+    except EtcdUnfit as error:
+        raise cannot_read(folder, f"{error}. Install the etcd that the brokers had") from None
+    except NoRoom:
+        raise cannot_read(folder, f"there is no room to open its ledger in {scratch}") from None
     except UNREADABLE as error:
+        stop_unless_damage(folder, error)
         warnings.append(f"The ledger in {folder} cannot be read: {error}")
         return []
     return [each.records for each in found if each]

@@ -23,7 +23,7 @@ from tidepool.broker.backup.checkpoints import SalvagedCheckpoints, labels_in
 from tidepool.broker.backup.editing import LedgerEditor
 from tidepool.broker.backup.files import Inventory, Need, Reader
 from tidepool.broker.backup.folder import Backup, BackupFolder
-from tidepool.broker.backup.missing import account_for_files
+from tidepool.broker.backup.missing import account_for_files, results_once_lost
 from tidepool.broker.backup.old_folders import (
     UNREADABLE,
     in_the_way,
@@ -148,7 +148,8 @@ async def _restore(
     if salvage:
         later = Inventory(records, keys)
         wanted = {*summary.lost, *(str(need.namespace) for need in set(later.needs) - set(inventory.needs))}
-        wanted.update(map(str, _unfinished_uploads(records)))
+        wanted.update(summary.with_gaps, map(str, _unfinished_uploads(records)))
+        wanted.update(str(need.namespace) for need, _ in results_once_lost(records, later).values())
         records, missed = await asyncio.to_thread(_salvage_all, records, vaults, vault, later, wanted, signer)
         records, summary = await account_for_files(
             records, vault.directory, replace(backup, pool_keys=keys), inventory
@@ -227,7 +228,7 @@ def _is_as_taken(backup: Backup, need: Need, reader: Reader) -> bool:
 
 
 def _unfinished_uploads(records: list[Record]) -> Iterator[Namespace]:
-    """Their clients go on from the parts that were acknowledged."""
+    """Their clients go on from the parts that were acknowledged. Or an earlier restore lost them."""
     for name, inputs in LedgerRows(records).rows(Table.INPUTS, Inputs):
         if not inputs.whole:
             yield Namespace.of_inputs(name.partition("/")[0], inputs.bundle.digest, inputs.number)

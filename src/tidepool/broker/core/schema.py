@@ -74,6 +74,7 @@ class Table(StrEnum):
     JOB = "job"  # id: JobRecord, or nil for a task that was removed from its array
     NOTIFY = "notify"  # Destinations
     NOTICE = "notice"  # id/event/channel: Notice, until it has been sent
+    LOST_RESULTS = "lost-results"  # job id: LostResults
     KEPT = "kept"  # job id: Kept
     HISTORY = "history"  # job id: InstanceViews
     VOLUME = "volume"  # its first job's id: Volume, in place of its jobs' submissions, records and histories
@@ -278,6 +279,16 @@ class Kept(Struct, frozen=True):
     until: int  # the last hour for which it is kept, as `exports` counts them
     origin: Origin | None = None
     trouble: str = ""  # why it never will
+
+
+class LostResults(Struct, frozen=True):
+    """What a job's record said until a restore found its results in no folder. One may yet turn up."""
+
+    results: Bundle
+    state: JobState
+    exit_code: int | None
+    reason: str
+    reason_code: str
 
 
 class Sweep(Struct, frozen=True):

@@ -55,6 +55,10 @@ class MemberHasNoVote(MemberStopped):
     """Its log says that it was removed, or not yet promoted. etcd cannot run either kind alone."""
 
 
+class EtcdUnfit(MemberStopped):
+    """The program is at fault, so nothing is known against the member's files."""
+
+
 def client_endpoint(broker: Address) -> Address:
     host, port = split_address(broker)
     return join_address(host, port + 1)
@@ -145,9 +149,7 @@ async def running_etcd(
     except TimeoutError:
         if not scope.expired():
             raise
-        raise (MemberHasNoVote if await exited else MemberStopped)(
-            f"etcd exited with status {process.returncode}"
-        ) from None
+        raise await exited from None
     finally:
         inside = False
         with suppress(ProcessLookupError):
@@ -155,16 +157,20 @@ async def running_etcd(
         await exited
 
 
-async def _log_until_exit(process: asyncio.subprocess.Process) -> bool:
-    """True if it died for want of any voter."""
+async def _log_until_exit(process: asyncio.subprocess.Process) -> MemberStopped:
     assert process.stderr is not None
-    has_no_vote = False
+    has_no_vote = is_too_old = False
     async for line in process.stderr:
         has_no_vote |= line.startswith(b"panic: removed all voters")
+        is_too_old |= b"is lower than determined cluster version" in line
         if not any(chatter in line for chatter in _CHATTER):
             log.warning("etcd: %s", line.decode(errors="replace").rstrip())
     await process.wait()
-    return has_no_vote
+    if is_too_old:
+        return EtcdUnfit("this etcd is older than the one that wrote the ledger")
+    return (MemberHasNoVote if has_no_vote else MemberStopped)(
+        f"etcd exited with status {process.returncode}"
+    )
 
 
 def _environment(settings: Mapping[str, str]) -> dict[str, str]:

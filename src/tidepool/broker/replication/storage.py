@@ -34,7 +34,13 @@ from tidepool.broker.ledger.sqlite import files_of, unlink
 from tidepool.broker.replication.cluster import Cluster, Garbled
 from tidepool.broker.replication.cold_start import Disk
 from tidepool.broker.replication.lineage import has, last_write
-from tidepool.broker.replication.process import MemberHasNoVote, MemberStopped, make_credentials, running_etcd
+from tidepool.broker.replication.process import (
+    EtcdUnfit,
+    MemberHasNoVote,
+    MemberStopped,
+    make_credentials,
+    running_etcd,
+)
 from tidepool.broker.room import FULL_BELOW_BYTES, NoRoom, lack_of_room
 from tidepool.durable import make_directory, open_versioned_directory, read_file, sync_directory, write_file
 from tidepool.model.errors import Code, TidepoolError
@@ -246,7 +252,9 @@ class Storage:
             self._require_room(FULL_BELOW_BYTES)
             try:
                 async with asyncio.timeout(READ_SECONDS):
-                    return await self._read_member_alone()
+                    return await self._read_member_alone(self.etcd)
+            except EtcdUnfit:
+                raise
             except MemberHasNoVote:  # one that a write had counted on would know of its promotion
                 log.info("This broker's member had no vote when it stopped, so no write depends on its disk")
                 self.never_voted = self._unpromoted.exists()  # or else it was removed
@@ -257,10 +265,21 @@ class Storage:
             except (MemberStopped, Unanswered, TimeoutError) as error:
                 log.warning("Could not read the ledger in %s: %s", self.etcd, str(error) or "too slow")
                 self._require_room(MEMBER_BYTES)  # a full disk must never pass for an empty one
+                await self._require_etcd_to_work()  # nor a sound one, for want of a program
         self.on_damage("its member of the ledger was damaged, and counted as an empty disk")
         return None
 
-    async def _read_member_alone(self) -> Salvage | None:
+    async def _require_etcd_to_work(self) -> None:
+        shutil.rmtree(empty := self.directory / "empty", ignore_errors=True)
+        try:
+            async with asyncio.timeout(READ_SECONDS):
+                await self._read_member_alone(empty)
+        except (MemberStopped, Unanswered, LedgerDamaged, TimeoutError) as error:
+            raise EtcdUnfit(f"etcd does not run here even without a ledger ({error or 'too slow'})") from None
+        finally:
+            shutil.rmtree(empty, ignore_errors=True)
+
+    async def _read_member_alone(self, member: Path) -> Salvage | None:
         """Runs it as a cluster of one, with keys that nobody else trusts, so it can reach no old peer."""
         credentials = make_credentials(self.directory / "salvage-keys", secrets.token_bytes(32), _LOOPBACK)
         clients, peers = _free_addresses()
@@ -274,7 +293,7 @@ class Storage:
         }
         async with (
             client_session(client_context(credentials)) as session,
-            running_etcd(self.etcd, credentials, settings),
+            running_etcd(member, credentials, settings),
         ):
             gateway = Gateway(session, lambda: [clients])
             while True:
@@ -312,6 +331,11 @@ def set_aside_name(records: list[Record]) -> str:
 
 def set_aside_in(data: Path) -> set[Path]:
     return {path for path in data.glob("ledger/set-aside-*") if not os.path.isdir(path)}
+
+
+def needs_etcd(data: Path) -> bool:
+    """To be read."""
+    return (data / "ledger/etcd/member").exists() and not (data / "ledger/etcd/learner").exists()
 
 
 def seated_in(data: Path) -> set[str]:

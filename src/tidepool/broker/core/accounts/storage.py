@@ -282,6 +282,9 @@ class Storage:
         """That upload's files may then be deleted. Only a merge brings it back, with its files."""
         return self._is_own(UPLOAD_COUNTER, number) and number != self.inputs_number(user, digest)
 
+    def is_in_use(self, user: UserName, digest: Digest) -> bool:
+        return bool(self._inputs[user, digest].is_default or self._jobs.portfolios[user].inputs[digest])
+
     def was_revived(self, number: int) -> bool:
         return f"{REVIVED}/{number}" in self._merged
 
@@ -321,7 +324,7 @@ class Storage:
                 continue
             del self._claims[key]
             inputs = self._inputs[key]
-            if inputs.is_default or self._jobs.portfolios[user].inputs[bundle.digest]:
+            if self.is_in_use(*key):
                 self.unpin(*key)
             elif not inputs.is_uncharged:  # it stays, for the corrected submission or another that shares it
                 self._outbox.boundary()
@@ -380,7 +383,7 @@ class Storage:
         """A job that used it was removed. If a pin keeps it, the submission that takes it pays."""
         self.drop_if_unused(user, digest)
         inputs = self._inputs.get((user, digest))
-        if inputs and inputs.whole and not (inputs.is_default or self._jobs.portfolios[user].inputs[digest]):
+        if inputs and inputs.whole and not self.is_in_use(user, digest):
             self._store(user, digest, replace(inputs, is_uncharged=True))
 
     def drop_if_unused(self, user: UserName, digest: Digest) -> None:

@@ -107,9 +107,10 @@ class _Merger:
         yield from merged_datasets(self._ours, self._theirs, self._skipped, self._revive, _claim)
         lost = [each for each in self._their_jobs.numbers() if self._skipped.has(SUBMISSION_COUNTER, each)]
         yield from self._links_to_reruns(set(lost))
-        for key, row in self._theirs.raw(Table.NOTICE).items():
-            if self._skipped.has(SUBMISSION_COUNTER, int(key.partition("/")[0])):
-                yield {Table.NOTICE.key(key): row}
+        for table in (Table.NOTICE, Table.LOST_RESULTS):
+            for key, row in self._theirs.raw(table).items():
+                if self._skipped.has(SUBMISSION_COUNTER, int(submission_of(key.partition("/")[0]))):
+                    yield {table.key(key): row}
         for number in lost:
             yield from self._submission(number, self._their_jobs.rows(number))
         for number in sorted(set(self._their_jobs.numbers()).difference(lost)):
