@@ -36,4 +36,4 @@ No commercial provider, and no provider over real TLS, was tried.
 Odd claims, addresses and client files on a pool of three brokers found four faults, now mended. A `groups` claim of `null` kept the user in a group that the provider had taken her out of. A provider's new key under the old key's id was refused for five minutes, since only an unknown id had the keys read again.
 `login` replaced an administrator's file if that had an expiry, and refused an empty one.
 
-Left as it is: an ID token that is shown again within its ten minutes brings back the same client file, even after `revoke --user`. Whoever has it could sign in anyway, and a list of spent ones would have to live in the ledger.
+An ID token that was shown again brought back the same client file, even after `revoke --user`. That was left at first, and is [now refused](bugs/11090-id-token-outlives-a-revocation.md).

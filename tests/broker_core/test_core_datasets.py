@@ -118,6 +118,15 @@ def test_each_name_of_the_same_files_has_its_own_campuses():
     assert [campuses_of(pool, "bob", each) for each in (ONE, north)] == [(), ("north",)]
 
 
+def test_an_administrators_rights_over_datasets_are_her_tokens():
+    pool = colleagues()
+    put(pool, "ada", "private", ONE)
+    pool.core.accounts.set_user(UserRequest("eve", admin=True))
+    demoted = replace(pool.core.accounts.get("eve"), admin=False)
+    assert listed(pool, "eve") and not pool.core.datasets.visible_to(demoted).datasets
+    refused(Code.FORBIDDEN, pool.core.datasets.put, demoted, "planted", DatasetRequest(TWO, "Lab"))
+
+
 def test_a_key_gives_its_job_though_the_dataset_has_gone():
     pool = colleagues()
     data = {"it": put(pool, "ada", "ref", ONE, group="lab", campuses=("north",)).bundle}

@@ -6,12 +6,13 @@ import pytest
 from msgspec.structs import replace
 
 from tests.broker_core.harness import OFFER, Pool, build, commit, refused
+from tidepool.broker.core.old_brokers import OWN_LEVEL, Level
 from tidepool.model import site_messages as site
 from tidepool.model.errors import Code
 from tidepool.model.job import Cause, Ending, JobState, Outcome, ResourceUse
 from tidepool.model.reasons import Reason
 from tidepool.model.spec import FEATURES, GIB, Resources
-from tidepool.model.views import EditRequest, ReleaseRequest, RerunRequest
+from tidepool.model.views import EditRequest, Member, ReleaseRequest, RerunRequest, Role
 
 NORTH = [f"north-{lab}{number}" for lab in "abc" for number in "12"]
 
@@ -232,10 +233,31 @@ def test_growth_is_refused_where_it_cannot_happen():
 def test_nothing_new_enters_the_ledger_while_an_old_broker_may_lead():
     pool = roomy()
     job = pool.submit()
-    for heard in ({"one": False, "two": True}, {}):
-        pool.core.old_brokers.hear(["one", "two"], heard)
+    for name in ("one", "two"):
+        pool.core.members.add(Member(name, Role.BROKER, "north"))
+    for heard in ({"one": OWN_LEVEL, "two": Level.V0_5}, {"one": OWN_LEVEL}):
+        pool.core.old_brokers.hear(heard)
         assert "`priority` needs" in refused(Code.CONFLICT, pool.submit, priority=1)
         assert "upgrade two" in refused(Code.CONFLICT, edit, pool, job, priority=1)
         pool.submit(array=2)
-    pool.core.old_brokers.hear(["one", "two"], {"two": False})
+        pool.restart()
+    pool.core.old_brokers.hear({"one": OWN_LEVEL, "two": Level.V0_6})
+    pool.flush()
+    pool.restart()
+    pool.core.old_brokers.hear({"one": OWN_LEVEL})
     assert edit(pool, job, priority=1) == 1
+    assert not pool.core.old_brokers.all_know(Level.AFTER_0_6)
+
+
+def test_a_broker_that_is_off_counts_as_old_until_the_ledger_knows_better():
+    pool = roomy()
+    for name in ("one", "two"):
+        pool.core.members.add(Member(name, Role.BROKER, "north", address=f"{name}:7700"))
+    pool.flush()
+    del pool.ledger["level/pool"]
+    pool.restart()
+    pool.core.old_brokers.hear({"one": OWN_LEVEL})
+    refused(Code.CONFLICT, pool.core.old_brokers.require_none, "A dataset")
+    pool.core.members.revoke("two")
+    pool.core.old_brokers.hear({"one": OWN_LEVEL})
+    assert pool.core.old_brokers.all_know(OWN_LEVEL)

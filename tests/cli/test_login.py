@@ -32,7 +32,11 @@ class Issuer(ThreadingHTTPServer):
     def token(self, key=KEY, algorithm="ES256", age=0, **claims):
         now = time.time() - age
         usual = {"iss": self.url, "aud": "pool", "sub": "1", "iat": now, "exp": now + 3600}
-        claims = {k: v for k, v in (usual | {"email": "Ada@north.edu"} | claims).items() if v is not None}
+        claims = {
+            k: v
+            for k, v in (usual | {"email": "Ada@north.edu", "email_verified": True} | claims).items()
+            if v is not None
+        }
         claims = {k: None if v is NULL else v for k, v in claims.items()}
         return jwt.encode(claims, key and jwt.Key.load(key, algorithm), algorithm, {"kid": "one"})
 
@@ -42,7 +46,8 @@ class Handler(BaseHTTPRequestHandler):
         url = self.server.url
         if self.path == "/me":
             subject = self.headers["Authorization"].removeprefix("Bearer ")
-            return self.answer({"sub": subject, "email": f"user{subject}@north.edu", "groups": ["Art"]})
+            said = {"sub": subject, "email": f"user{subject}@north.edu", "groups": ["Art"]}
+            return self.answer(said | {"email_verified": subject != "unverified"})
         key = jwt.algorithms.ECAlgorithm.to_jwk(self.server.published.public_key(), as_dict=True)
         key["kid"] = "one"
         endpoints = {"token_endpoint": f"{url}/token", "device_authorization_endpoint": f"{url}/device"}
@@ -153,6 +158,7 @@ def test_no_unknown_pool_is_trusted_and_no_lasting_file_replaced(run, issuer, co
         ({"email": "boss@north.edu"}, Code.FORBIDDEN),
         ({"email": None}, Code.FORBIDDEN),
         ({"email_verified": False}, Code.FORBIDDEN),
+        ({"email_verified": None, "email": "new@north.edu"}, Code.FORBIDDEN),
     ],
 )
 def test_a_stale_foreign_or_forged_sign_in_is_refused(issuer, door, client, claims, code):
@@ -186,6 +192,16 @@ def test_claims_that_the_token_lacks_are_asked_for_and_must_be_the_same_user_s(i
     assert (done.user, done.group) == ("user1@north.edu", "Art")
     with pytest.raises(TidepoolError, match="two users"):
         door.enter(SignIn("north.edu", issuer.token(email=None), "2"))
+
+
+def test_userinfo_is_asked_whether_the_address_is_verified(issuer, door):
+    def enter(subject):
+        token = issuer.token(sub=subject, email=f"user{subject}@north.edu", email_verified=None, groups=[])
+        return door.enter(SignIn("north.edu", token, subject))[0].user
+
+    assert enter("7") == "user7@north.edu"
+    with pytest.raises(TidepoolError, match="has not verified"):
+        enter("unverified")
 
 
 def test_an_administrator_s_file_is_kept_and_an_empty_one_replaced(run, issuer, config, tmp_path):

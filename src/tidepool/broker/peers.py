@@ -15,6 +15,7 @@ import msgspec
 from aiohttp import web
 from msgspec import Struct
 
+from tidepool.broker.core.old_brokers import OWN_LEVEL, Level
 from tidepool.broker.last_backup import LastBackup
 from tidepool.broker.replication.cold_start import Rest
 from tidepool.broker.room import lack_of_room
@@ -103,6 +104,7 @@ class Report(Struct, frozen=True):
     ports_reached: tuple[Address, ...] = ()  # see `replication.ports`
     logs_joins: bool = False  # of hosts, as every broker has since 0.5.1
     version: str = ""  # of Tidepool. 0.5.1 does not say.
+    level: int = 0  # of the ledger that it understands. 0.6.0 does not say.
     disk_size: int = 0
     inside: Address | None = None  # see `Member`
     last_backup: LastBackup = LastBackup()
@@ -139,6 +141,7 @@ class BrokerPeers:
         self._plans_move_until = 0.0
         self._filled_by: set[Address] = set()
         self.reports: dict[Address, Report] = {}  # of the others that answered when last asked
+        self._levels: dict[tuple[str, Address], int] = {}  # as last heard, though they may be off now
         self.seats: tuple[Address, ...] = ()  # more to ask, which a disk names and the roster may not
         self._callers: set[Address] = set()  # likewise: a revoked broker may have a ledger to hand over
         self._folder = folder
@@ -229,6 +232,13 @@ class BrokerPeers:
             if (each := self.reports.get(at)) and not each.logs_joins
         ]
         return (*copies, *old, *damage)
+
+    def levels(self) -> dict[str, int]:
+        """By name, of the brokers that this one has heard."""
+        heard = {name: self._levels.get((name, address)) for name, address in self.brokers().items()}
+        return {name: each for name, each in heard.items() if each is not None} | {
+            self._folder.name: OWN_LEVEL
+        }
 
     def all_answer(self) -> bool:
         return set(self.brokers().values()) <= {self._folder.address, *self.reports}
@@ -417,6 +427,8 @@ class BrokerPeers:
                 self._objections.pop(address, None)
             return None
         del self._misses[address], self._refusals[address]
+        for broker in (each for each in report.roster.brokers.items() if each[1] == address):
+            self._levels[broker] = report.level or (Level.V0_6 if report.version else Level.V0_5)
         self._objections.pop(address, None)
         self._strangers.discard(address)
         if self.vault_run in report.filled:
@@ -446,6 +458,7 @@ class BrokerPeers:
             ports_reached=self.ports_reached,
             logs_joins=True,
             version=VERSION,
+            level=OWN_LEVEL,
             disk_size=self.disk_size,
             inside=self.inside,
             last_backup=self.last_backup,

@@ -9,9 +9,12 @@ from typing import Any, NamedTuple, TypeVar
 import aiohttp
 import msgspec
 
+from tidepool.broker.core.accounts.claims import VERIFIED_CLAIMS, Claims, is_complete, joined
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.sign_in import (
+    CLOCK_SECONDS,
     DISCOVERY_PATH,
+    FRESH_SECONDS,
     Provider,
     SignIn,
 )
@@ -19,8 +22,6 @@ from tidepool.net.urls import check_private_way
 
 T = TypeVar("T")
 
-FRESH_SECONDS = 600  # an older ID token may have been lying about
-CLOCK_SECONDS = 60
 KEEP_KEYS_SECONDS = 300.0
 ASK_AGAIN_SECONDS = 5.0  # for an unknown key, so that strangers cannot have us flood the provider
 ANSWER_SECONDS = 5.0
@@ -52,17 +53,19 @@ class Verifier:
     def __init__(self) -> None:
         self._fetches: dict[str, tuple[float, asyncio.Task[_Known]]] = {}
 
-    async def claims(self, provider: Provider, shown: SignIn) -> dict[str, Any]:
+    async def claims(self, provider: Provider, shown: SignIn) -> Claims:
         """Many providers put only the subject in an ID token, and give the rest when asked."""
         claims, userinfo = await self._verify(provider, shown.id_token)
-        if {provider.user_claim, provider.groups_claim} <= claims.keys() or not (
-            userinfo and shown.access_token
-        ):
+        if is_complete(provider, claims) or not userinfo:
+            return claims
+        if not shown.access_token:
+            if provider.trusts_email and claims.keys().isdisjoint(VERIFIED_CLAIMS):  # userinfo may deny it
+                raise TidepoolError(Code.UNAUTHENTICATED, "That sign-in is refused: it has no access token.")
             return claims
         more = await _read(userinfo, dict[str, Any], {"Authorization": f"Bearer {shown.access_token}"})
         if more.get("sub") != claims["sub"]:
             raise TidepoolError(Code.UNAUTHENTICATED, "That sign-in is refused: its tokens are of two users.")
-        return claims | more
+        return joined(claims, more)
 
     async def _verify(self, provider: Provider, id_token: str) -> tuple[dict[str, Any], str]:
         """Also returns where to ask for more claims."""

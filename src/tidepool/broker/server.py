@@ -119,6 +119,7 @@ class Broker:
         settings = Settings(max_queued=chosen.max_queued, default_quota=chosen.default_quota, version=VERSION)
         core = BrokerCore(records, term, self._signer, settings, now=time.monotonic(), wall=time.time())
         seed_new_pool(core, self._folder)
+        core.old_brokers.hear(self._peers.levels())
         self._measure_disk(core)
         return core
 
@@ -197,9 +198,7 @@ class Broker:
                 commit_loop.apply(partial(_witness, report.last_led[1]))
 
     def _compare_releases(self) -> None:
-        brokers, reports = self._peers.brokers(), self._peers.reports
-        is_old = {name: not reports[at].version for name, at in brokers.items() if at in reports}
-        self._leadership.commit_loop().apply(lambda core: core.old_brokers.hear(brokers, is_old))
+        self._leadership.commit_loop().apply(lambda core: core.old_brokers.hear(self._peers.levels()))
         others = set(self._peers.brokers().values()) - {self._folder.address}
         heard = [each.logs_joins for address, each in self._peers.reports.items() if address in others]
         if len(heard) == len(others) or not all(heard):

@@ -23,7 +23,7 @@ def sign_in_routes(leadership: Leadership, folder: Folder) -> list[web.RouteDef]
 
     async def page(request: web.Request) -> web.Response:
         view, pool = await leadership.call(lambda core: (core.sign_ins.view, core.reports.pool()))
-        providers = tuple(replace(each, groups=()) for each in view.providers)
+        providers = tuple(replace(each, groups=(), trusts_email=msgspec.UNSET) for each in view.providers)
         return json_response(SignInPage(folder.pool_keys().authority, providers, pool.all_brokers()))
 
     async def sign_in(request: web.Request) -> web.Response:

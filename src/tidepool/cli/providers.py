@@ -3,6 +3,7 @@
 from typing import Any
 
 import click
+from msgspec import UNSET
 
 from tidepool.cli.options import DURATION, connect, json_option
 from tidepool.cli.text import print_json, table
@@ -32,10 +33,15 @@ def providers() -> None:
     "--group", "groups", multiple=True, metavar="NAME", help="Only these count. Repeat it, in order."
 )
 @click.option("--expires", "lifetime", type=DURATION, default="7d", help="Of a client file. Default: 7d.")
-def add(issuer: str, **settings: Any) -> None:
+@click.option(
+    "--trust-email", "trusts_email", is_flag=True, help="Believe an address that it does not call verified."
+)
+def add(issuer: str, trusts_email: bool, **settings: Any) -> None:
     """Let a provider vouch for the users at that mail DOMAIN, in place of any earlier one."""
     client = connect()
-    provider = Provider(issuer=device_flow.discover(issuer).issuer, **settings)
+    provider = Provider(
+        issuer=device_flow.discover(issuer).issuer, trusts_email=trusts_email or UNSET, **settings
+    )
     if provider.issuer.removesuffix("/") != issuer.removesuffix("/"):
         raise TidepoolError(Code.INVALID, f"That provider calls itself {provider.issuer[:200]}. Give that.")
     _show(client.admin.add_provider(provider))

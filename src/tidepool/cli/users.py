@@ -37,6 +37,7 @@ def user_settings(command: F) -> F:
 @user_settings
 @click.option("--mail", metavar="ADDRESS", help="Where the user's `notify` messages go. Empty for none.")
 @click.option("--no-group", is_flag=True, help="Take the user out of their group.")
+@click.option("--forget-sign-in", is_flag=True, help="Let another of the provider's accounts be this user.")
 def user(name: str, no_group: bool, **settings: Any) -> None:
     """Change a user's shares, group, quota, role or mail address."""
     if no_group and settings["group"]:

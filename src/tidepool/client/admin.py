@@ -76,9 +76,12 @@ class Admin:
         admin: bool | None = None,
         group: GroupName | None = None,
         mail: str | None = None,
+        forget_sign_in: bool = False,
     ) -> UserView:
         """Make the user, or change the settings that are given. An empty `group` or `mail` is none."""
-        return self._call(routes.SET_USER, UserRequest(name, admin, shares, quota, group, mail))
+        return self._call(
+            routes.SET_USER, UserRequest(name, admin, shares, quota, group, mail, forget_sign_in)
+        )
 
     def set_backup_key(self, key: bytes, *, replace: bool = False) -> None:
         """Every broker then encrypts its backups, and none can be restored without that key."""

@@ -3,7 +3,7 @@
 from typing import Annotated
 
 from blake3 import blake3
-from msgspec import Meta, Struct
+from msgspec import UNSET, Meta, Struct, UnsetType
 
 from tidepool.model.access import Lifetime
 from tidepool.model.ids import Address, GroupName, UserName
@@ -13,6 +13,8 @@ SIGN_IN_PATH = "/v1/sign-in"  # it takes no token
 DISCOVERY_PATH = "/.well-known/openid-configuration"
 MAX_PROVIDERS = 32
 MAX_SIGN_IN_BYTES = 64 << 10
+FRESH_SECONDS = 600  # an older ID token may have been lying about
+CLOCK_SECONDS = 60
 WEEK = 7 * 86_400.0
 
 _Text = Annotated[str, Meta(min_length=1, max_length=500)]
@@ -28,6 +30,7 @@ class Provider(Request, frozen=True):
     groups_claim: _Text = "groups"
     groups: Annotated[tuple[GroupName, ...], Meta(max_length=200)] = ()  # if any, only these count, in order
     lifetime: Lifetime = WEEK  # of a client file
+    trusts_email: bool | UnsetType = UNSET  # though it does not say that an address is verified
 
 
 class ProviderName(Request, frozen=True):

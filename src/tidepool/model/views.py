@@ -291,6 +291,7 @@ class UserRequest(Request, frozen=True, omit_defaults=True):
     quota: int | None = None
     group: GroupName | None = None  # empty for none
     mail: str | None = None  # the address for `notify`; likewise
+    forget_sign_in: bool = False  # the next of her provider's accounts to have that name becomes hers
 
 
 class UserView(Struct, frozen=True):

@@ -7,6 +7,7 @@ from typing import Any, TypeVar
 from msgspec.structs import asdict, replace
 
 from tidepool.broker.core import BrokerCore
+from tidepool.broker.core.old_brokers import Level
 from tidepool.model import routes
 from tidepool.model.access import (
     Act,
@@ -74,7 +75,10 @@ def me(core: BrokerCore, user: UserName, token: str) -> Me:
 
 
 def set_user(core: BrokerCore, _user: UserName, _subject: str, request: UserRequest) -> UserView:
-    return core.reports.user(core.accounts.set_user(request).name)
+    name = core.accounts.set_user(request).name
+    if request.forget_sign_in:
+        core.sign_ins.forget(name)
+    return core.reports.user(name)
 
 
 def add_users(core: BrokerCore, _user: UserName, _subject: str, request: NewUsersRequest) -> Nothing:
@@ -94,6 +98,8 @@ def revoke_user(core: BrokerCore, _user: UserName, name: str, _request: Nothing)
 
 def add_provider(core: BrokerCore, _user: UserName, _subject: str, provider: Provider) -> Providers:
     core.old_brokers.require_none("Signing in")
+    if provider.trusts_email:
+        core.old_brokers.require_none("--trust-email", Level.AFTER_0_6)
     check_private_way(provider.issuer)
     return core.sign_ins.add(provider)
 

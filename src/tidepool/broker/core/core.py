@@ -92,7 +92,7 @@ class BrokerCore:
             settings.default_quota,
             queue.set_shares,
         )
-        self.sign_ins = SignIns(ledger, outbox, audit, accounts, groups, signer)
+        self.sign_ins = SignIns(ledger, outbox, audit, accounts, groups, signer, clock)
         self.backup_key = BackupKey(ledger, outbox, audit)
         self.callers = Callers(ledger, outbox, clock)
         members = self.members = Members(ledger, outbox, audit, tokens)
@@ -110,7 +110,7 @@ class BrokerCore:
         self._assignments = assignments
         self.storage = storage
         dependencies = self.dependencies = Dependencies(outbox, jobs)
-        old_brokers = self.old_brokers = OldBrokers()
+        old_brokers = self.old_brokers = OldBrokers(ledger, outbox, members)
         notices = self.notices = Notices(ledger, outbox, audit, accounts, jobs, clock)
         self.origins = AllowedOrigins(ledger, outbox, audit)
         self.datasets = Datasets(ledger, outbox, audit, accounts, groups, directory, storage, clock)

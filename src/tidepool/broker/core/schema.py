@@ -44,13 +44,14 @@ class Table(StrEnum):
     GIVEN_UP = "given-up"  # a broker that a cold start went on without, until the roster says so: True
     UNHEARD = "unheard"  # a host that may have a save which the ledger has lost: True
     JOINS = "joins"  # True, while every broker logs the joining of hosts
+    LEVEL = "level"  # the `old_brokers.Level` that every broker is known to understand
     UNVOUCHED = "unvouched"  # True, if every server has restarted since the last job was taken
     USER = "user"  # user: Account
     TOKEN = "token"  # a token's hash: its user
     ISSUED = "issued"  # the hash of a user's token or a join token: Issued
     GROUP = "group"  # group: its shares, unless they are 1
     AUDIT = "audit"  # its number: a page of the audit log
-    DEMOTED = "demoted"  # the hash of an administrator's token from before a recovery: `Floors.sequence`
+    DEMOTED = "demoted"  # the hash of an administrator's token with no rights: `Floors.sequence`, or -1
     CALLER = "caller"  # user/caller: LastChange
     JOIN = "join"  # a join token's hash: JoinGrant
     UNUSED = "unused"  # the hash of a server's join token that has admitted nobody yet: True
@@ -68,6 +69,8 @@ class Table(StrEnum):
     FORMER_DATASET = "former-dataset"  # owner/name/digest: Dataset, replaced or removed, while its files stay
     ORIGINS = "origins"  # Origins
     PROVIDER = "provider"  # its mail domain: Provider
+    SUBJECT = "subject"  # user: Subject
+    GROUP_HOME = "group-home"  # mail domain/folded group: True, once that provider has put a user in it
     BACKUP_KEY = "backup-key"  # bytes
     KEY_CHANGE = "key-change"  # KeyChange, the last
     SUBMISSION = "submission"  # id: Submission
@@ -194,6 +197,16 @@ class Issued(Struct, frozen=True):
     at: float
     by: str
     expires_at: float | None
+
+
+class Subject(Struct, frozen=True):
+    """Who a user is to the provider that signs her in."""
+
+    provider: str = ""  # its issuer and the pool's client id there, as subjects may differ with either
+    subject: str = ""
+    group: GroupName = ""  # that it last put her in
+    shown: dict[str, float] = {}  # the hashes of ID tokens that may still be fresh, and when each was issued
+    revoked_at: int = 0  # her tokens, and with them any ID token from before
 
 
 class LastChange(Struct, frozen=True, array_like=True, gc=False):

@@ -21,7 +21,7 @@ _BELIEVED = "believed"  # it means nothing once the ledger has been witnessed
 _FOUNDED = "founded"  # a write, and a hash of the ledger's substance as it was then
 # What a leader writes by itself, with no user and no job. Any other record is substance.
 _BOOKS = {KEY, _BELIEVED, _FOUNDED, Table.TERM, Table.HALT, Table.DOUBT, Table.POSTING, Table.ATTENDANCE}
-_BOOKS |= {Table.OFFER, Table.CARDS}
+_BOOKS |= {Table.OFFER, Table.CARDS, Table.LEVEL}
 _BOOKS |= {Table.TAB, Table.USAGE, Table.GIVEN_UP, Table.AUDIT, Table.UNVOUCHED, Table.JOINS}
 
 Write: TypeAlias = tuple[str, int]  # the key of its term, and its sequence

@@ -1,21 +1,23 @@
 """The providers that may vouch for users, and what a verified sign-in gives."""
 
 import re
-from collections.abc import Mapping
 
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from tidepool.broker.core.accounts.audit import Audit
+from tidepool.broker.core.accounts.claims import Claims, groups_in, require_verified, user_in
 from tidepool.broker.core.accounts.groups import Groups
 from tidepool.broker.core.accounts.users import Accounts
 from tidepool.broker.core.outbox import Outbox
-from tidepool.broker.core.schema import LedgerRows, Table
+from tidepool.broker.core.schema import LedgerRows, Subject, Table
+from tidepool.broker.core.settings import Clock
 from tidepool.broker.signer import Signer
 from tidepool.model.access import Act, hash_token
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import USER_PATTERN, GroupName, UserName
-from tidepool.model.limits import check_range, is_group_name, user_name
-from tidepool.model.sign_in import MAX_PROVIDERS, Provider, Providers, SignedIn
+from tidepool.model.limits import check_range
+from tidepool.model.sign_in import CLOCK_SECONDS, FRESH_SECONDS, MAX_PROVIDERS, Provider, Providers, SignedIn
 from tidepool.model.views import UserRequest
 
 
@@ -28,6 +30,7 @@ class SignIns:
         accounts: Accounts,
         groups: Groups,
         signer: Signer,
+        clock: Clock,
     ) -> None:
         self._outbox = outbox
         self._audit = audit
@@ -35,6 +38,12 @@ class SignIns:
         self._groups = groups
         self._signer = signer
         self._providers = dict(ledger.rows(Table.PROVIDER, Provider))
+        self._clock = clock
+        self._subjects = dict(ledger.rows(Table.SUBJECT, Subject))
+        self._homes: dict[str, set[str]] = {}  # each group's domains
+        for domain, _, group in (name.partition("/") for name in ledger.raw(Table.GROUP_HOME)):
+            self._homes.setdefault(group, set()).add(domain)
+        accounts.on_revoke = self._note_revoked
 
     @property
     def view(self) -> Providers:
@@ -50,6 +59,7 @@ class SignIns:
         if not re.match(USER_PATTERN, f"someone@{domain}"):
             raise TidepoolError(Code.INVALID, f"{domain[:80]!r} is not a mail domain, such as north.edu.")
         provider = replace(provider, domain=domain, groups=tuple(map(self._groups.named, provider.groups)))
+        provider = replace(provider, trusts_email=provider.trusts_email or UNSET)  # which 0.6.0 can read
         check_range("the number of providers", len({*self._providers, domain}), 1, MAX_PROVIDERS)
         if self._providers.get(domain) != provider:
             self._providers[domain] = provider
@@ -65,51 +75,102 @@ class SignIns:
         self._audit.record(Act.PROVIDER_REMOVE, domain)
         return self.view
 
-    def admit(self, provider: Provider, signed: str, claims: Mapping[str, object]) -> SignedIn:
+    def admit(self, provider: Provider, signed: str, claims: Claims) -> SignedIn:
         """`signed` is what the provider's signature covers. To show it again gives the same token."""
         self._outbox.refuse_if(self._outbox.doubt.copied or self._outbox.doubt.review)
         if self.provider(provider.domain) != provider:
             raise TidepoolError(Code.UNAVAILABLE, "The provider's settings have just changed. Try again.")
-        name, token = self._user_in(provider, claims), self._signer.sign_in_token(signed)
-        if name in self._accounts.names() and self._accounts.get(name).admin:
+        name, token = user_in(provider, claims), self._signer.sign_in_token(signed)
+        if self._domain_of(name) != provider.domain:
+            raise TidepoolError(Code.FORBIDDEN, f"The provider of {provider.domain} cannot vouch for {name}.")
+        if (old := self._accounts.find(name)) and old.admin:
             raise TidepoolError(
                 Code.FORBIDDEN,
                 f"{name} is an administrator, whose file comes only from `tidepool token user`.",
             )
-        with self._audit.acting(name, ""):
-            account = self._accounts.set_user(UserRequest(name, group=self._group_in(provider, claims)))
-            self._accounts.add_token(name, token, provider.lifetime)
+        subject = self._checked_subject(name, provider, claims)
+        if not self._accounts.has_token(token):  # or this repeat might undo a later change of her group
+            subject = self._with_unspent(subject, hash_token(signed), float(str(claims["iat"])))
+            self._accounts.require_can_add(name, hash_token(token))
+            group = self._group_in(provider, claims, name)
+            with self._audit.acting(name, ""):
+                self._outbox.cut()
+                self._accounts.set_user(UserRequest(name, group=group))
+                self._accounts.add_token(name, token, provider.lifetime)
+            self._store(name, replace(subject, group=group or ""))
+            if group and provider.domain not in (homes := self._homes.setdefault(group.casefold(), set())):
+                homes.add(provider.domain)
+                self._outbox.put(Table.GROUP_HOME.key(f"{provider.domain}/{group.casefold()}"), True)
         expires_at = self._accounts.token_view(hash_token(token)).expires_at
-        return SignedIn(name, account.group, token, expires_at or 0.0)
+        return SignedIn(name, self._accounts.get(name).group, token, expires_at or 0.0)
 
-    def _user_in(self, provider: Provider, claims: Mapping[str, object]) -> UserName:
-        said = claims.get(provider.user_claim)
-        if not isinstance(said, str):
+    def forget(self, name: UserName) -> None:
+        if (known := self._subjects.get(name)) and known.subject:
+            self._outbox.boundary()
+            self._store(name, replace(known, provider="", subject=""))
+            self._audit.record(Act.USER_CHANGE, name, "sign-in forgotten", name)
+
+    def _note_revoked(self, name: UserName) -> None:
+        if self._domain_of(name):
+            self._store(name, replace(self._subjects.get(name, Subject()), revoked_at=int(self._clock.wall)))
+
+    def _store(self, name: UserName, subject: Subject) -> None:
+        self._subjects[name] = subject
+        self._outbox.put(Table.SUBJECT.key(name), subject)
+
+    def _domain_of(self, name: UserName) -> str | None:
+        """Of the provider that may vouch for her."""
+        owners = (each for each in self._providers if f".{name.partition('@')[2]}".endswith(f".{each}"))
+        return max(owners, key=len, default=None)
+
+    def _checked_subject(self, name: UserName, provider: Provider, claims: Claims) -> Subject:
+        """An account belongs to the first who signs in to it, until its domain is given another provider."""
+        known = self._subjects.get(name, Subject())
+        new = replace(known, provider=f"{provider.issuer} {provider.client_id}", subject=str(claims["sub"]))
+        require_verified(provider, claims, is_known=new == known)
+        if known.provider == new.provider and new != known:
             raise TidepoolError(
                 Code.FORBIDDEN,
-                f"The provider gives no `{provider.user_claim}`. Ask an administrator to name another claim.",
+                f"Another of the provider's accounts has signed in as {name}. If you are that same person, "
+                f"ask an administrator to run `tidepool user {name} --forget-sign-in`.",
             )
-        if provider.user_claim == "email" and claims.get("email_verified", True) not in (True, "true"):
-            raise TidepoolError(Code.FORBIDDEN, "The provider has not verified your mail address.")
-        name = user_name(said if "@" in said else f"{said}@{provider.domain}")
-        owners = (each for each in self._providers if f".{name.partition('@')[2]}".endswith(f".{each}"))
-        if max(owners, key=len, default=None) != provider.domain:
-            raise TidepoolError(Code.FORBIDDEN, f"The provider of {provider.domain} cannot vouch for {name}.")
-        return name
+        return new
 
-    def _group_in(self, provider: Provider, claims: Mapping[str, object]) -> GroupName | None:
-        """None, which changes nothing, if the provider says nothing of groups and the pool expects none."""
-        said = claims.get(provider.groups_claim)
-        if said is None and not provider.groups:
+    def _with_unspent(self, subject: Subject, digest: str, issued_at: float) -> Subject:
+        if digest in subject.shown or issued_at < subject.revoked_at:
+            raise TidepoolError(Code.UNAUTHENTICATED, "That sign-in was revoked. Run `tidepool login` again.")
+        stale = self._clock.wall - FRESH_SECONDS - CLOCK_SECONDS
+        fresh = {each: at for each, at in subject.shown.items() if at > stale}
+        return replace(subject, shown=fresh | {digest: issued_at})
+
+    def _group_in(self, provider: Provider, claims: Claims, user: UserName) -> GroupName | None:
+        """None, which changes nothing, for an administrator's choice where the provider has no say."""
+        said = groups_in(provider, claims)
+        if said is None and not provider.groups and not self._has_a_providers_group(user):
             return None
-        texts = (
-            each.removeprefix("/")
-            for each in (said if isinstance(said, list) else [said])
-            if isinstance(each, str)
-        )
-        named = [self._groups.named(text) for text in texts if is_group_name(text)]
+        named = [self._groups.named(text) for text in said or ()]
         if provider.groups:
             folded = {name.casefold() for name in named}
             return next((each for each in provider.groups if each.casefold() in folded), "")
-        known = {each.name for each in self._groups.views()}
-        return min(named, key=lambda name: name not in known, default="")
+        known, others = {each.name for each in self._groups.views()}, self._of_others(provider, named)
+        own = (name for name in named if name.casefold() not in others)
+        return min(own, key=lambda name: name not in known, default="")
+
+    def _has_a_providers_group(self, user: UserName) -> bool:
+        """If she has signed in only under 0.6.0, it is not known who chose it."""
+        known, account = self._subjects.get(user, Subject()), self._accounts.find(user)
+        if account and known.shown:
+            return account.group == known.group
+        return bool(account and self._accounts.own_tokens(user))
+
+    def _of_others(self, provider: Provider, groups: list[GroupName]) -> set[str]:
+        """It may put no user in those, since nobody has said that its own of that name are the same."""
+        unsettled = {name.casefold() for name in groups}
+        unsettled = {each for each in unsettled if provider.domain not in self._homes.get(each, ())}
+        named = {name.casefold() for each in self._providers.values() for name in each.groups}
+        others = {each for each in unsettled if each in named or each in self._homes}
+        for account in self._accounts.in_groups(unsettled - others):
+            has_no_campus = "@" not in account.name and len(self._providers) == 1
+            if not has_no_campus and self._domain_of(account.name) != provider.domain:
+                others.add(account.group.casefold())
+        return others

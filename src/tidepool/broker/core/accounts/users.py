@@ -1,6 +1,6 @@
 """Users and their tokens. The API decides who may call this."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Collection, Sequence
 
 from msgspec.structs import replace
 
@@ -22,6 +22,7 @@ from tidepool.model.views import UserRequest
 ADMIN = "admin"  # whose token every broker can derive
 RESCUE_COUNTER = "rescue"  # rises, past any earlier ledger's, when the pool is left with no administrator
 MAX_TOKENS_PER_USER = 64  # so that revoking them all is one write
+SIGNED_IN = -1  # in place of the recovery that demoted a token: only a provider has vouched for it
 TOKENS_A_STEP = 20  # each has up to three rows
 
 
@@ -44,6 +45,7 @@ class Accounts:
         self._signer = signer
         self._default_quota = default_quota
         self._set_shares = set_shares
+        self.on_revoke: Callable[[UserName], None] = lambda user: None  # of all that user's tokens
         self._accounts = dict(ledger.rows(Table.USER, Account))
         self._bearers = dict(ledger.rows(Table.TOKEN, UserName))
         self._tokens: dict[UserName, list[str]] = {name: [] for name in self._accounts}
@@ -86,7 +88,8 @@ class Accounts:
 
     def is_an_administrators(self, digest: str) -> bool:
         user = self._bearers.get(digest)
-        return user is not None and self._accounts[user].admin and not self._issued.has_expired(digest)
+        is_vouched_for = self._demoted.get(digest) != SIGNED_IN and not self._issued.has_expired(digest)
+        return user is not None and self._accounts[user].admin and is_vouched_for
 
     def may_end_review(self, token: str) -> bool:
         """Only one that is newer than the lost writes, and so cannot have been revoked in them."""
@@ -124,6 +127,12 @@ class Accounts:
         """The token's user, or the one for whom an administrator acts."""
         account = self.authenticate(token)
         if needs_admin or as_user is not None:
+            if self._accounts[account.name].admin and self._demoted.get(hash_token(token)) == SIGNED_IN:
+                raise TidepoolError(
+                    Code.FORBIDDEN,
+                    "A client file from `login` is never an administrator's. Have one made for you, with "
+                    f"`tidepool token user {account.name}`.",
+                )
             if self._accounts[account.name].admin and not account.admin:
                 raise TidepoolError(
                     Code.FORBIDDEN,
@@ -149,6 +158,20 @@ class Accounts:
         if user not in self._accounts:
             raise TidepoolError(Code.NOT_FOUND, f"There is no user {user[:80]!r}.")
         return self._accounts[user]
+
+    def find(self, user: UserName) -> Account | None:
+        return self._accounts.get(user)
+
+    def in_groups(self, folded: Collection[str]) -> list[Account]:
+        return [each for each in self._accounts.values() if each.group.casefold() in folded] if folded else []
+
+    def has_token(self, token: str) -> bool:
+        return hash_token(token) in self._bearers
+
+    def own_tokens(self, user: UserName) -> list[str]:
+        """The hashes of those that expire and that she got by herself, as by signing in."""
+        views = ((digest, self.token_view(digest)) for digest in self._tokens[user])
+        return [digest for digest, view in views if view.issued_by == user and view.expires_at]
 
     def names(self) -> list[UserName]:
         return sorted(self._accounts)
@@ -176,6 +199,11 @@ class Accounts:
         self._outbox.boundary()
         if is_demoted:
             self._outbox.log_revocation(Revoked.ADMIN_ROLE, account.name)
+        if old and account.admin and not old.admin:
+            self._outbox.cut()
+            for digest in self.own_tokens(account.name):
+                self._demoted[digest] = SIGNED_IN
+                self._outbox.put(Table.DEMOTED.key(digest), SIGNED_IN)
         self._accounts[account.name] = account
         self._tokens.setdefault(account.name, [])
         self._groups.count_user(account.group, +1)
@@ -196,7 +224,7 @@ class Accounts:
         if len(set(names)) < len(names) or len({secret for _, secret in secrets}) < len(secrets):
             raise TidepoolError(Code.INVALID, "Each user must be named once, and have a secret of their own.")
         for name, secret in secrets:
-            self._require_can_add(name, hash_token(secret))
+            self.require_can_add(name, hash_token(secret))
         for request in requests:
             self.set_user(request)
         for name, secret in secrets:
@@ -225,14 +253,14 @@ class Accounts:
     def add_token(self, user: UserName, token: str, expires_in: float | None = None) -> None:
         """`token` must be unguessable, as from `secrets.token_urlsafe(32)`."""
         self.get(user)
-        self._require_can_add(user, digest := hash_token(token))
+        self.require_can_add(user, digest := hash_token(token))
         if digest not in self._bearers:
             self._outbox.boundary()
             if len(self._tokens[user]) >= MAX_TOKENS_PER_USER:
                 self._drop_token(next(filter(self._issued.has_expired, self._tokens[user])))
             self._store_token(user, digest, expires_in)
 
-    def _require_can_add(self, user: UserName, digest: str) -> None:
+    def require_can_add(self, user: UserName, digest: str) -> None:
         if self._bearers.get(digest, user) != user:
             raise TidepoolError(Code.CONFLICT, "That token belongs to another user. Make a new one.")
         if (
@@ -254,6 +282,7 @@ class Accounts:
         """Revokes all of the user's tokens. Their jobs carry on."""
         self.get(user)
         self._revoke(user, list(self._tokens[user]), Revoked.USER_TOKENS, user)
+        self.on_revoke(user)
 
     def replace_all_tokens(self, admin_token: str) -> None:
         for digest in list(self._bearers):

@@ -102,6 +102,10 @@ class _Merger:
         for user, account in self._theirs.rows(Table.USER, Account):
             if user not in self._ours.raw(Table.USER):  # with no access, which nobody here could have revoked
                 yield {Table.USER.key(user): _encode(replace(account, admin=False))}
+        for table in (Table.SUBJECT, Table.GROUP_HOME):  # or the first to sign in would get what comes back
+            for name, row in self._theirs.raw(table).items():
+                if name not in self._ours.raw(table):
+                    yield {table.key(name): row}
         for key, page in pages_to_add(self._ours, self._theirs).items():
             yield {key: page}
         yield from merged_datasets(self._ours, self._theirs, self._skipped, self._revive, _claim)
