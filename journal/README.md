@@ -79,6 +79,7 @@ These are records of their time. [The manual](../README.md#the-manual) describes
 | | [restoring-in-one-read](restoring-in-one-read.md) | Filling a job on several threads before its claim, and fetching its data ahead |
 | | [memory-in-snapshots](memory-in-snapshots.md), [snapshots-against-files](snapshots-against-files.md) | A job's memory as page deltas, and what that costs against saving itself |
 | | [placing-snapshots](placing-snapshots.md), [snapshots-under-faults](snapshots-under-faults.md) | Where a job runs and is held, when it can resume only on like hosts |
+| | [asking-the-disk](asking-the-disk.md) | How a host learns that a write failed, without writing anything out |
 | | [health](health.md) | Telling a broken host or lab from a broken job |
 | | [tails](tails.md) | The slowest saves and restores |
 | Users | [seeing-into-jobs](seeing-into-jobs.md) | How `ps`, `ls`, `tail` and the page reach a job, and when Python's lines appear |

@@ -43,9 +43,14 @@ def memfd_create(name: str) -> int:
 def sync_file_system(directory: "os.PathLike[str]") -> None:
     descriptor = os.open(directory, os.O_RDONLY)
     try:
-        _call("syncfs", descriptor)
+        syncfs(descriptor)
     finally:
         os.close(descriptor)
+
+
+def syncfs(descriptor: int) -> None:
+    """From Linux 5.8 it fails if any write there has, since the descriptor was opened."""
+    _call("syncfs", descriptor)
 
 
 def drop_capabilities(mask: int) -> None:

@@ -8,7 +8,8 @@ import shutil
 import subprocess
 import sys
 import time
-from contextlib import closing
+from contextlib import closing, suppress
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -227,3 +228,46 @@ def test_copies_of_large_data_share_their_blocks_but_neither_locks_nor_damage(ma
     for files in second, unpack("third", first.folder)[0]:
         files.check(time.monotonic())
         assert not files.is_damaged and (files.folder / "data").read_bytes() == content
+
+
+READER = """
+import os, sys, tempfile, time
+file = tempfile.TemporaryFile(dir=".") if sys.argv[1] == "deleted" else open("kept", "a+b")
+if not os.fstat(file.fileno()).st_size:
+    os.write(file.fileno(), b"sound" * 99)
+while sys.argv[1] != "exit" or not os.path.exists(os.environ["TIDEPOOL_DUE"]):
+    print(os.pread(file.fileno(), 5, 0), flush=True)
+    time.sleep(0.1)
+sys.exit(85)
+"""
+
+
+@pytest.mark.parametrize("kind", ["named", "deleted", "exit"])
+def test_so_does_rot_between_a_restore_and_the_next_save(mount, up, tmp_path, tmp_path_factory, kind):
+    image = tmp_path_factory.mktemp("disk") / "image"
+    subprocess.run(["mkfs.ext4", "-q", "-b4096", "-N50000", "-Jsize=4", image, "80G"], check=True)
+    mount(tmp_path, "-o", "loop", image)
+    world = up(labs=4)
+    options = "--checkpoint-every=1h", f"--checkpoint={'exit' if kind == 'exit' else 'snapshot'}"
+    job = world.submit(*options, "--", "python3", "-c", READER, kind)
+    world.until(lambda: "sound" in world.run("logs", "--live", job).stdout)
+    world.run("save", job)
+    world.local("kill", (first := world.status(job)).host)
+    host = world.restored(job, first).host
+
+    def opened():
+        for pid in world.job_processes(host):
+            with suppress(OSError):
+                for path in Path(f"/proc/{pid}/fd").iterdir():
+                    if os.readlink(path).startswith("/work/") and path.is_file():
+                        return path
+        return None
+
+    with world.until(opened).open("rb") as file, image.open("r+b", buffering=0) as raw:
+        os.fsync(file)
+        os.pwrite(raw.fileno(), b"wrong", int.from_bytes(fcntl.ioctl(file, 1, bytes(4)), "little") * 4096)
+        os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+    world.until(lambda: "wrong" in world.run("logs", "--live", job).stdout)
+    world.run("save", job, check=False)
+    assert "wrong" not in world.run("logs", job).stdout
+    assert "damaged one of the job's files" in world.log(host)

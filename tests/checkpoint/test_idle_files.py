@@ -3,6 +3,7 @@
 import ctypes
 import mmap
 import os
+import time
 from contextlib import nullcontext
 
 import pytest
@@ -32,7 +33,7 @@ def bytes_read(count="rchar"):
 @pytest.fixture
 def capture(runner, work, monkeypatch):
     """Gives the next capture, once one with the file `idle` has been saved."""
-    monkeypatch.setattr(rot, "SETTLED_NS", -(10**9))
+    monkeypatch.setattr(rot, "_now", lambda: time.time_ns() + 10**9)
     monkeypatch.setattr(idle_files, "IN_PAUSE_BYTES", 0)
     monkeypatch.setattr("tidepool.checkpoint.capture.outlook.SMALL_BYTES", 0)
     tracker = tracker_of(runner, work)

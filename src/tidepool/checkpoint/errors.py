@@ -4,6 +4,10 @@ from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.host_messages import TransferFault
 
 
+class SpoiltFiles(OSError):
+    """The host's disk may have changed a job's files. Its instance is lost, and the host stays in use."""
+
+
 class NoRoom(TidepoolError):
     """The lent limit or the disk itself is full. Everything that was listed is still listed."""
 

@@ -30,6 +30,17 @@ def is_local(path: Path) -> bool:
     return bool(os.major(path.stat().st_dev)) or copies_on_write(path)
 
 
+def status_on_disk(descriptor: int) -> os.stat_result | None:
+    """Of an open file, if it `is_local`."""
+    return os.fstat(descriptor) if is_local(Path(f"/proc/self/fd/{descriptor}")) else None
+
+
+def device_name(path: Path) -> str:
+    """By which sysfs lists its file system."""
+    device = os.stat(path).st_dev
+    return Path(f"/sys/dev/block/{os.major(device)}:{os.minor(device)}").resolve().name
+
+
 def preallocates(path: Path) -> bool:
     """Then a file that grows is given blocks past its end, unasked, which count as its own."""
     return _kind_of(path) == _XFS

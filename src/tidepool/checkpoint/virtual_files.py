@@ -14,6 +14,7 @@ from typing import TypeAlias, TypeVar
 
 import msgspec
 
+from tidepool.checkpoint import file_systems
 from tidepool.checkpoint.disk.pages import write_all
 from tidepool.checkpoint.tables.arrays import Array, equal_runs, np
 from tidepool.checkpoint.tables.manifest import Manifest
@@ -50,6 +51,10 @@ class Extract:
     shared: Array | None = None  # those of `pages` that another process may have too
     writes: Writes | None = None
 
+    def status_on_disk(self) -> os.stat_result | None:
+        """Unless it is memory."""
+        return None if self.start or self.pages is not None else file_systems.status_on_disk(self.descriptor)
+
     def whole(self) -> Pieces:
         """The content, for a file that is small."""
         return [(0, os.pread(self.descriptor, self.size, self.start))]
@@ -62,6 +67,7 @@ class VirtualFiles(ABC):
     is_hollow = False  # most of the content is missing, so the job must never run from it
     may_wait = False  # a read, for its pages to arrive
     bytes_read = 0  # roughly, as a sign of progress
+    on_disk: Mapping[str, os.stat_result] = {}  # where a restore has put some, set before the job runs
 
     def runs(self, name: str, start: int = 0, stop: int | None = None) -> Iterator[tuple[int, memoryview]]:
         """What is not zeros between those offsets: each run's offset and content, in order."""

@@ -1,13 +1,14 @@
 """All of a host's runtimes behind one interface. Each job gets the one that it names."""
 
 import os
-from collections.abc import Awaitable, Callable, Mapping
-from contextlib import AbstractAsyncContextManager
+from collections.abc import AsyncIterator, Awaitable, Callable, Mapping
+from contextlib import asynccontextmanager
 from pathlib import Path
 
 from msgspec.structs import replace
 
 from tidepool.checkpoint.capture.tracker import Capture
+from tidepool.checkpoint.errors import SpoiltFiles
 from tidepool.checkpoint.tables.manifest import Manifest
 from tidepool.checkpoint.virtual_files import Pieces
 from tidepool.drivers.exit.runtime import ProcessRuntime
@@ -29,10 +30,11 @@ from tidepool.files.cursor import Place
 from tidepool.model.flavours import Vms
 from tidepool.model.fleet import Offer
 from tidepool.model.spec import VM, JobSpec
+from tidepool.tasks import in_thread
 
 
 class Runtimes:
-    """Implements `Runtime`."""
+    """Implements `Runtime`. Whatever is read from a job's directory counts once the disk has been asked."""
 
     def __init__(self, vms: Vms, disk: HostDisk) -> None:
         self._disk = disk
@@ -60,9 +62,11 @@ class Runtimes:
     async def lay_inputs(
         self, spec: JobSpec, directory: Path, unpack: Callable[[Path], Awaitable[None]]
     ) -> None:
+        await in_thread(self._disk.begin, directory)
         await self._for(spec).lay_inputs(spec, directory, unpack)
 
     async def restore(self, spec: JobSpec, directory: Path, source: Source) -> Restored:
+        await in_thread(self._disk.begin, directory)
         return await self._for(spec).restore(spec, directory, source)
 
     def capture(
@@ -71,7 +75,12 @@ class Runtimes:
         return self._for(launch.spec).capture(launch, still, order)
 
     async def rehearse(self, launch: Launch, manifest: Manifest, essentials: Mapping[str, Pieces]) -> None:
-        await self._for(launch.spec).rehearse(launch, manifest, essentials)
+        try:
+            await self._for(launch.spec).rehearse(launch, manifest, essentials)
+        except Exception:  # for which the disk may be to blame
+            await self._require_sound_disk(launch)
+            raise
+        await self._require_sound_disk(launch)
 
     def live_folders(self, launch: Launch) -> dict[str, Path]:
         return self._for(launch.spec).live_folders(launch)
@@ -82,12 +91,19 @@ class Runtimes:
     def place_of(self, launch: Launch, outside: bytes) -> Place | None:
         return self._for(launch.spec).place_of(launch, outside)
 
-    def job_files(self, launch: Launch) -> AbstractAsyncContextManager[Path]:
-        return self._for(launch.spec).job_files(launch)
+    @asynccontextmanager
+    async def job_files(self, launch: Launch) -> AsyncIterator[Path]:
+        async with self._for(launch.spec).job_files(launch) as files:
+            yield files
+        await self._require_sound_disk(launch)
 
     async def start(self, launch: Launch) -> Sandbox:
         sandbox = self._disk.guard(await self._for(launch.spec).start(launch), launch)
         return self._shared_memory.guard(sandbox, launch) if launch.memory_room else sandbox
+
+    async def _require_sound_disk(self, launch: Launch) -> None:
+        if fault := await in_thread(self._disk.fault, launch):
+            raise SpoiltFiles(fault)
 
     def _for(self, spec: JobSpec) -> Runtime:
         if spec.runtime == VM:

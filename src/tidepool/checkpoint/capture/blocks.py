@@ -21,7 +21,7 @@ from tidepool.checkpoint.capture.held import MAP_NORESERVE, MAX_THREADS, HeldPag
 from tidepool.checkpoint.capture.imprint import Imprint
 from tidepool.checkpoint.capture.mappings import Mapping
 from tidepool.checkpoint.capture.native import address
-from tidepool.checkpoint.capture.rot import name_words
+from tidepool.checkpoint.capture.rot import words_in
 from tidepool.checkpoint.errors import BadCopy, NoCopy
 from tidepool.checkpoint.tables.arrays import BLOCK, BLOCK_PAGES, PAGE, Array, equal_runs, np
 from tidepool.checkpoint.tables.entries import MAX_BLOCKS
@@ -131,14 +131,12 @@ class Readers:
         return done
 
     def content_if_not_wanted(self, blocks: Blocks) -> int | None:
-        """The sum of their formers' `name_words`, unless pages of those must be held even if unchanged."""
+        """The sum of their formers' `content_words`, unless pages of those must be held in any case."""
         formers = blocks.rows["former"][blocks.rows["former"] >= 0]
         is_dirty = self._dirty is not None and self._dirty[formers].any()
         if not self._formers or self._pass.hold != native.HOLD_CHANGED or is_dirty:
             return None
-        return int(
-            name_words(self._formers.manifest.names.view(np.uint8).reshape(-1, NAME_BYTES)[formers]).sum()
-        )
+        return int(words_in(self._formers.manifest, formers).sum())
 
     def read(self, blocks: Blocks, files: Files) -> list[Future[None]]:
         return self.read_each(blocks, [files], np.array([0, len(blocks.rows)]))

@@ -13,6 +13,7 @@ from itertools import pairwise
 from tidepool.checkpoint.capture.blocks import Blocks, Files, Readers
 from tidepool.checkpoint.capture.imprint import Formers
 from tidepool.checkpoint.capture.probe import Probe
+from tidepool.checkpoint.capture.rot import STAMP, stamp_of
 from tidepool.checkpoint.capture.scan import data_blocks, require_few
 from tidepool.checkpoint.restore.pinned import PinnedFiles
 from tidepool.checkpoint.tables.arrays import BLOCK, BLOCK_PAGES, Array, np, to_masks
@@ -32,6 +33,7 @@ class VirtualFileScan:
         self._folders: dict[bytes, list[tuple[Entry, Blocks]]] = {}
         self._tasks: list[Future[None]] = []
         self._block_count = 0
+        self._stamps: list[tuple[int, int]] = []  # in the order of `_parts`
 
     def run(self, extracts: Mapping[str, Extract]) -> None:
         listed = list(self._with_formers(extracts))
@@ -47,6 +49,7 @@ class VirtualFileScan:
             )
         for (name, _), each, span in zip(listed, files, pairwise(edges.tolist()), strict=True):
             self._add(name, each.size, blocks.take(slice(*span)))
+            self._stamps.append(stamp_of(status) if (status := each.status_on_disk()) else (0, 0))
         sources = [Files(file=each.descriptor, start=each.start, process=each.process) for each in files]
         watched = [
             (at, each.writes, slice(*edges[at : at + 2])) for at, each in enumerate(files) if each.writes
@@ -77,6 +80,11 @@ class VirtualFileScan:
             )
             self._tasks += self._readers.read(blocks, Files(fetch=partial(_some_rows, pinned, rows)))
         self._wait()
+
+    def stamps(self) -> tuple[Array, Array]:
+        """After `run`, as `Scan.stamps`."""
+        counts = np.array([len(blocks.rows) for blocks in self._parts()], np.int64)
+        return np.array(self._stamps, STAMP), np.arange(len(counts)).repeat(counts)
 
     def beside(self, entries: Iterator[Entry], blocks: Blocks) -> tuple[Iterator[Entry], Blocks]:
         """Adds them to what `Scan.finish` gave, on the same terms."""

@@ -1,50 +1,132 @@
-"""Notices a file whose content differs from one capture to the next, though nothing wrote to it.
+"""Notices a file whose content differs from that of the last capture or restore, though nothing wrote to it.
 
-Any write moves the change time, except a further one through a mapping that was there before.
+Any write moves the change time, except a further one through a mapping that was there before. A tmpfs does
+not stamp even a mapping's first write, so only files on a disk are watched.
 """
 
-import errno
+import os
 import time
 from bisect import bisect_left
-from collections.abc import Collection
+from collections.abc import Collection, Iterator, Mapping
+from contextlib import suppress
+from itertools import islice
+from pathlib import Path
 
+from tidepool.checkpoint import file_systems
+from tidepool.checkpoint.errors import SpoiltFiles
 from tidepool.checkpoint.tables.arrays import Array, np
+from tidepool.checkpoint.tables.entries import Kind
+from tidepool.checkpoint.tables.manifest import NAME_BYTES, Manifest
+from tidepool.files.cursor import Cursor
 
-SETTLED_NS = 10**9  # a write within a tick of the last may get the same time
-_FILE = [("inode", "u8"), ("changed", "u8"), ("content", "u8")]
+STAMP = [("inode", "u8"), ("changed", "u8")]  # zeros for a file that is not watched
+_FILE = [("key", "u8"), ("content", "u8")]
+_SPREAD = 0x9E3779B97F4A7C15
+_COARSE_CLOCK = 5  # no file is stamped with an earlier time than it shows
+_SECOND, _LONGEST_TICK = 10**9, 2 * 10**7
 
 
-def name_words(names: Array) -> Array:
-    """A number for each block's name, which is a row of bytes."""
-    return np.ascontiguousarray(names[:, :8]).view("u8").reshape(-1)
+def stamp_of(status: os.stat_result) -> tuple[int, int]:
+    return status.st_ino, status.st_ctime_ns % 2**64
+
+
+def content_words(names: Array, positions: Array) -> Array:
+    """A number for each block, from its name as a row of bytes. Their sum stands for a file's content."""
+    weights = positions.astype("u8") * np.uint64(2) + np.uint64(1)
+    words: Array = np.ascontiguousarray(names[:, :8]).view("u8").reshape(-1) * weights
+    return words
+
+
+def words_in(manifest: Manifest, rows: Array | slice) -> Array:
+    return content_words(
+        manifest.names.view(np.uint8).reshape(-1, NAME_BYTES)[rows, :8], manifest.positions[rows]
+    )
 
 
 class RotWatch:
     def __init__(self) -> None:
-        self._known = np.zeros(0, _FILE)  # by inode
+        self._known = np.zeros(0, _FILE)  # by key
         self._mapped: Collection[int] = ()
-        self._settled_at = 0
+        self._still_at = 0
 
     def begin(self, mapped: Collection[int] | None) -> None:
         """In the pause, with the inodes that the job shares with its memory, if those are known."""
-        self._mapped, self._settled_at = mapped or (), 0 if mapped is None else time.time_ns() - SETTLED_NS
+        self._mapped, self._still_at = mapped or (), 0 if mapped is None else _now()
+
+    def adopt(self, manifest: Manifest, directory: Path, virtual: Mapping[str, os.stat_result]) -> None:
+        """Between a restore and the job's start. `virtual` has the virtual files that lie on a disk."""
+        stamps = np.zeros(len(manifest.sizes), STAMP)
+        for index, status in _restored_files(manifest, directory, virtual):
+            stamps[index] = stamp_of(status)
+        latest = int(stamps["changed"].max())
+        while 0 <= latest - _now() < _LONGEST_TICK:
+            time.sleep(0.001)
+        self._mapped, self._still_at = (), _now()
+        self._learn(stamps, _files(stamps, manifest.places >> 32, words_in(manifest, slice(None))))
 
     def content_if_unwritten(self, inode: int, changed: int) -> int | None:
-        """After `begin`: the sum of its `name_words`, if that stamp says that a file is as it was."""
-        at = bisect_left(self._known["inode"], np.uint64(inode))
-        if self._settled_at and at < len(self._known) and self._known[at].item()[:2] == (inode, changed):
+        """After `begin`: the sum of its `content_words`, if that stamp says that a file is as it was."""
+        key = (inode * _SPREAD + changed) % 2**64
+        at = bisect_left(self._known["key"], np.uint64(key))
+        if self._still_at and at < len(self._known) and self._known[at].item()[0] == key:
             return int(self._known[at]["content"])
         return None
 
-    def check(self, statuses: Array, owners: Array, names: Array) -> None:
-        """Given each block's name, and the index of its file's status."""
-        files = np.zeros(len(statuses), _FILE)
-        files["inode"], files["changed"] = statuses["inode"], statuses["changed"]
-        np.add.at(files["content"], owners, name_words(names))
-        files = np.sort(files[files["content"] != 0], order="inode")
-        _, now, before = np.intersect1d(files["inode"], self._known["inode"], return_indices=True)
-        new, old = files[now], self._known[before]
-        if ((new["changed"] == old["changed"]) & (new["content"] != old["content"])).any():
-            raise OSError(errno.EIO, "The host's disk has damaged one of the job's files")
-        is_mapped = np.isin(files["inode"], np.array(list(self._mapped), "u8"))
-        self._known, self._settled_at = files[(files["changed"] < self._settled_at) & ~is_mapped], 0
+    def check(self, stamps: Array, owners: Array, words: Array) -> None:
+        """Given each block's `content_words`, and the index of its file's stamp."""
+        files = _files(stamps, owners, words)
+        _, now, before = np.intersect1d(files["key"], self._known["key"], True, return_indices=True)
+        if (files["content"][now] != self._known["content"][before]).any():
+            raise SpoiltFiles("the host's disk has damaged one of the job's files")
+        self._learn(stamps, files)
+
+    def _learn(self, stamps: Array, files: Array) -> None:
+        """Only of files that the next write will stamp anew. Some file systems count in whole seconds."""
+        changed = stamps["changed"]
+        is_settled = changed + (changed % _SECOND == 0) * np.uint64(_SECOND) < self._still_at
+        is_watched = is_settled & (changed != 0) & ~np.isin(stamps["inode"], np.array([*self._mapped], "u8"))
+        self._known, self._still_at = files[np.isin(files["key"], _keys(stamps[is_watched]))], 0
+
+
+def _now() -> int:
+    return time.clock_gettime_ns(_COARSE_CLOCK)
+
+
+def _keys(stamps: Array) -> Array:
+    keys: Array = stamps["inode"] * np.uint64(_SPREAD) + stamps["changed"]
+    return keys
+
+
+def _files(stamps: Array, owners: Array, words: Array) -> Array:
+    """A file with several names has its blocks under one of them."""
+    keys, places = np.unique(_keys(stamps), return_inverse=True)
+    files = np.zeros(len(keys), _FILE)
+    files["key"] = keys
+    np.add.at(files["content"], places[owners], words)
+    return files
+
+
+def _restored_files(
+    manifest: Manifest, directory: Path, virtual: Mapping[str, os.stat_result]
+) -> Iterator[tuple[int, os.stat_result]]:
+    """By their entries, without any that the restore itself has since written or cannot reach."""
+    top, depth, is_local = b"", 0, file_systems.is_local(directory)
+    with Cursor(directory) as cursor:
+        for index, entry in islice(enumerate(manifest.entries), 1, None):
+            while depth >= entry.depth:
+                cursor.leave()
+                depth -= 1
+            top = entry.name if entry.depth == 1 else top
+            if entry.depth == 2 and (status := virtual.get(os.fsdecode(top + b"/" + entry.name))):
+                yield index, status
+            elif is_local and entry.depth == depth + 1:
+                with suppress(FileNotFoundError, PermissionError, NotADirectoryError):
+                    if entry.kind is Kind.FILE:
+                        status = os.lstat(entry.name, dir_fd=cursor.descriptor)
+                        if (status.st_size, status.st_mtime_ns) == (entry.size, entry.mtime_ns):
+                            yield index, status
+                    elif entry.kind is Kind.DIRECTORY and os.access(
+                        entry.name, os.X_OK, dir_fd=cursor.descriptor
+                    ):
+                        cursor.enter(entry.name)
+                        depth += 1

@@ -30,6 +30,7 @@ from tidepool.checkpoint.capture.idle_files import IdleFiles
 from tidepool.checkpoint.capture.imprint import Formers
 from tidepool.checkpoint.capture.mappings import Identity, Mappings
 from tidepool.checkpoint.capture.native import address
+from tidepool.checkpoint.capture.rot import STAMP
 from tidepool.checkpoint.errors import TooLarge
 from tidepool.checkpoint.tables.arrays import BLOCK, PAGE, Array, np
 from tidepool.checkpoint.tables.entries import (
@@ -122,10 +123,9 @@ class Scan:
 
     def stamps(self) -> tuple[Array, Array]:
         """Before `finish`: each name's inode and change time, and the name that has each block."""
-        kind = [("inode", "u8"), ("changed", "u8")]
-        stamps = (self._found[first][1][["inode", "changed"]].astype(kind) for first in sorted(self._found))
+        stamps = (self._found[first][1][["inode", "changed"]].astype(STAMP) for first in sorted(self._found))
         owners = (part.rows["owner"] for part in [*self._parts, Blocks.blank(0)])
-        return np.concatenate([np.zeros(1, kind), *stamps]), np.concatenate(list(owners))
+        return np.concatenate([np.zeros(1, STAMP), *stamps]), np.concatenate(list(owners))
 
     def attributes(self) -> Attributes:
         """Before `finish`."""

@@ -14,6 +14,7 @@ from weakref import WeakSet, ref
 import msgspec
 
 from tidepool import linux
+from tidepool.checkpoint import file_systems
 from tidepool.checkpoint.capture import native, outlook
 from tidepool.checkpoint.capture.blocks import Blocks, Readers
 from tidepool.checkpoint.capture.extracts import VirtualFileScan
@@ -23,7 +24,7 @@ from tidepool.checkpoint.capture.idle_files import IdleFiles, Overtaken
 from tidepool.checkpoint.capture.imprint import Formers, Imprint, KeptParts
 from tidepool.checkpoint.capture.mappings import Mappings
 from tidepool.checkpoint.capture.probe import Probe
-from tidepool.checkpoint.capture.rot import RotWatch
+from tidepool.checkpoint.capture.rot import RotWatch, content_words
 from tidepool.checkpoint.capture.scan import Scan, require_few
 from tidepool.checkpoint.capture.sealed import Ancestor, SealedCapture
 from tidepool.checkpoint.disk.pages import write_all
@@ -312,12 +313,12 @@ class Capture(ExitStack):
             except Overtaken:
                 tracker.putting_off_barred = _CAPTURES_WITHOUT
                 raise
-            stamps, owners = self._scan.stamps()
+            stamps, owners = self._stamps()
             blocks = self.in_order(entries := NewEntries())
             staged = int(np.count_nonzero(blocks.slots[blocks.rows["changed"] != 0]))
             self._name(blocks)
-            own = np.flatnonzero(self._order < len(owners))  # the virtual files' blocks came last
-            tracker.rot.check(stamps, owners[self._order[own]], blocks.names[own, :8])
+            words = content_words(blocks.names, blocks.rows["position"])
+            tracker.rot.check(stamps, owners[self._order], words)
             tracker.outlook.learn(blocks, is_first=self._latest is None)
             manifest = _manifest(tracker.job, epoch, number, extra, entries, blocks)
             imprint = Imprint(manifest, self.prints, blocks.rows)
@@ -384,6 +385,13 @@ class Capture(ExitStack):
         is_in_order = len(order) == len(rows) and (np.diff(keys) > 0).all()
         self._order: Array = order if is_in_order else order[np.argsort(keys, kind="stable")]
         return blocks if is_in_order else blocks.take(self._order)
+
+    def _stamps(self) -> tuple[Array, Array]:
+        """Of the directory's files and then the virtual ones, with the index of each block's."""
+        (stamps, owners), (more, theirs) = self._scan.stamps(), self._virtual_files.stamps()
+        if not file_systems.is_local(self._tracker.directory):
+            stamps = np.zeros_like(stamps)
+        return np.concatenate([stamps, more]), np.concatenate([owners, theirs + len(stamps)])
 
     def _plan(self) -> tuple[bool, bool]:
         """Whether what has changed since its base is known, and whether all is held."""

@@ -8,13 +8,14 @@ from tidepool.checkpoint.capture.tracker import Capture
 from tidepool.checkpoint.tables.manifest import Manifest
 from tidepool.checkpoint.virtual_files import Pieces
 from tidepool.drivers.interface import CaptureOrder, Launch, OutputPositions, Restored, Source, StateFolder
-from tidepool.drivers.sandbox import memory_folders, shown
+from tidepool.drivers.sandbox import bubblewrap, memory_folders, shown
 from tidepool.drivers.sandbox.guards import usage
 from tidepool.drivers.sandbox.guards.space import Space
 from tidepool.files.cursor import Place
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.job_paths import SCRATCH_FOLDERS
 from tidepool.model.spec import JobSpec
+from tidepool.tasks import in_thread
 
 
 class BaseRuntime:
@@ -29,14 +30,15 @@ class BaseRuntime:
         if source.platform:
             raise TidepoolError(Code.INVALID, "The checkpoint is a snapshot, and the job saves only files.")
         await source.unpack(directory)
+        await in_thread(bubblewrap.give_to_jobs, directory)  # later that would stamp its files as changed
         return Restored()
 
     def capture(
         self, launch: Launch, still: OutputPositions, order: CaptureOrder
     ) -> tuple[Capture, Mapping[str, Pieces]]:
-        # A tmpfs does not stamp a mapping's first write, so rot cannot be told from that.
-        if order.looks_for_rot and file_systems.is_local(launch.directory):
-            order.tracker.rot.begin(usage.shared_inodes(launch.use.pids()[1:]))
+        if order.looks_for_rot:
+            is_on_disk = file_systems.is_local(launch.directory)
+            order.tracker.rot.begin(usage.shared_inodes(launch.use.pids()[1:]) if is_on_disk else ())
         return order.tracker.capture(order.base, order.limits, order.draft), {}
 
     async def rehearse(self, launch: Launch, manifest: Manifest, essentials: Mapping[str, Pieces]) -> None:

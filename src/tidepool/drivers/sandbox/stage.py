@@ -65,6 +65,8 @@ def _require(result: int) -> None:
 def hand_over(root: Path, user: int) -> None:
     """Gives a tree that no job is using to another user, with its modes unchanged."""
     for depth, parent, name, status in tree.walk(root, sys.maxsize):  # which reaches any depth
+        if (status.st_uid, status.st_gid) == (user, user):
+            continue
         path, directory = (name, parent) if depth else (os.fsencode(root), None)
         os.chown(path, user, user, dir_fd=directory, follow_symlinks=False)
         if status.st_mode & (stat.S_ISUID | stat.S_ISGID):  # chown clears these

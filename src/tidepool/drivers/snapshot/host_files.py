@@ -19,6 +19,7 @@ from blake3 import blake3
 from msgspec import Meta, Struct
 
 from tidepool import linux, process_tree
+from tidepool.checkpoint import file_systems
 from tidepool.checkpoint.virtual_files import Extract, VirtualFiles
 from tidepool.drivers.sandbox.container import is_the_sandboxes
 from tidepool.drivers.snapshot import image_files
@@ -79,6 +80,7 @@ class HostFiles:
 
     def __init__(self, copies: Path, env: Mapping[str, str], has_container: bool) -> None:
         self.extracts: dict[str, Extract] = {}  # as last gathered
+        self.on_disk: dict[str, os.stat_result] = {}  # what a restore uses, by the virtual files' names
         self._copies, self._has_container = copies, has_container
         named = (value for name, value in env.items() if name == "LANG" or name.startswith("LC_"))
         self._languages = ("C.", "locale-archive", *(value[:2] for value in named if value))
@@ -136,6 +138,8 @@ class HostFiles:
         plan = []
         for number, entry in record.used.items():
             found, place = places[entry].stat(), places[entry]
+            if file_systems.is_local(place):
+                self.on_disk[f"host/{entry.digest}"] = found
             if place.is_relative_to(self._copies):
                 place = COPIES / place.relative_to(self._copies)
             elif not self._is_here(entry):  # again, now that CRIU will notice any later change

@@ -299,6 +299,9 @@ class SnapshotSandbox(Life[SnapshotRun]):
 
     def _when_whole(self) -> None:
         async def let_run() -> None:
+            if files := self._launch.virtual_files:
+                with suppress(OSError):  # of a disk that has failed, which its guard finds
+                    files.on_disk = self._host_files.on_disk | await asyncio.to_thread(self._memory.on_disk)
             await self._await_epoch()
             if self._run and not self._verdict:
                 self._run.let_run()

@@ -271,9 +271,13 @@ int pages_give_detached_segments(void)
 
 /* The restore. Whoever writes a page into a process, it is charged to the job. */
 
-static int pages_begin(struct pages_reply *reply, int kind, uint64_t id, uint64_t device)
+static int pages_begin(struct pages_reply *reply, int kind, uint64_t id, uint64_t device, int deleted)
 {
-	*reply = (struct pages_reply){ pages_ask((struct pages_request){ kind, id, device }, NULL, NULL, 0) };
+	/* The agent watches a deleted file for rot from here on. */
+	int shown = deleted < 0 ? -1 : __open_proc(PROC_SELF, 0, O_PATH, "fd/%d", deleted);
+
+	*reply = (struct pages_reply){ pages_ask((struct pages_request){ kind, id, device }, NULL, &shown, shown >= 0) };
+	close_safe(&shown);
 	if (reply->socket < 0 || pages_receive(reply->socket, &reply->count, 8) || reply->count > INT_MAX)
 		return -1;
 	reply->mappings = xmalloc((reply->count + 1) * sizeof(*reply->mappings));
@@ -343,7 +347,7 @@ int pages_fill_object(int kind, uint64_t id, void *memory, uint64_t size)
 {
 	struct pages_reply reply;
 
-	if (pages_begin(&reply, kind, id, 0))
+	if (pages_begin(&reply, kind, id, 0, -1))
 		return -1;
 	reply.count = 1, reply.places[0] = memory, reply.mappings[0] = (struct pages_mapping){ 0, size };
 	return pages_finish(&reply, -1);
@@ -353,7 +357,7 @@ int pages_fill_file(int kind, uint64_t id, uint64_t device, int file)
 {
 	struct pages_reply reply;
 
-	if (pages_begin(&reply, kind, id, device) || reply.count != 1 || ftruncate(file, reply.mappings->end))
+	if (pages_begin(&reply, kind, id, device, kind == PAGES_DELETED ? file : -1) || reply.count != 1 || ftruncate(file, reply.mappings->end))
 		return -1;
 	return pages_finish(&reply, file);
 }
@@ -407,7 +411,7 @@ static int pages_map_common(struct pages_mapping *area, char **at)
 
 static int pages_fill_common(void)
 {
-	if (pages_begin(&pages_common, PAGES_COMMON, vpid(current), 0))
+	if (pages_begin(&pages_common, PAGES_COMMON, vpid(current), 0, -1))
 		return -1;
 	filemap_ctx_init(true);
 	for (uint64_t i = 0; i < pages_common.count; i++)
@@ -480,7 +484,7 @@ int pages_fill_process(struct pstree_item *task)
 
 	if (!info->vmas.nr)
 		return 0;
-	if (pages_begin(&reply, PAGES_PROCESS, vpid(task), 0))
+	if (pages_begin(&reply, PAGES_PROCESS, vpid(task), 0, -1))
 		return -1;
 	for (uint64_t i = 0; i < reply.count; i++)
 		size += reply.mappings[i].end - reply.mappings[i].start + PAGES_HUGE;

@@ -60,6 +60,8 @@ async def restore(place: Workplace, track: Callable[[], Awaitable[Tracker]]) -> 
         pages.read_rest()
         if adopt and is_as_saved:
             adopt()
+        if is_as_saved:
+            tracker.rot.adopt(pages.manifest, place.directory, pinned.on_disk if pinned else {})
 
     is_as_saved = await _restore_from(place, Source(saved.platform, unpack, unpack_snapshot))
     if is_small and is_as_saved:

@@ -1,19 +1,25 @@
-"""btrfs answers rot with EIO, which a script can miss. From Linux 5.14 it shows a count of errors."""
+"""A file system answers the damage that it finds with an error, which a script can miss.
+
+ext4 shows a count of those, and so does btrfs from Linux 5.14, where they cover rot in files too.
+"""
 
 import fcntl
 import os
 import uuid
-from collections.abc import Iterable
+from collections.abc import Collection
 from contextlib import suppress
 from pathlib import Path
+
+from tidepool.checkpoint.file_systems import device_name
 
 _FS_INFO, _FS_INFO_BYTES = 0x8400941F, 1024
 
 
 class DiskErrors:
-    """Watches each btrfs that one of those folders is on. The counts do not say whose file it was."""
+    """Watches each of those that one of those folders is on. The counts do not say whose file it was."""
 
-    def __init__(self, folders: Iterable[Path]) -> None:
+    def __init__(self, folders: Collection[Path]) -> None:
+        self._ext4s = set(filter(None, map(_ext4_of, folders)))
         self._file_systems = set(filter(None, map(_btrfs_of, folders)))
         self._counts = self._read()
 
@@ -26,7 +32,17 @@ class DiskErrors:
         for path in (path for each in self._file_systems for path in each.glob("devinfo/*/error_stats")):
             with suppress(OSError):  # the device has been removed
                 counts |= {(path, kind): int(n) for kind, n in map(str.split, path.read_text().splitlines())}
+        for path in self._ext4s:
+            with suppress(OSError):
+                counts[path, ""] = int(path.read_text())
         return counts
+
+
+def _ext4_of(folder: Path) -> Path | None:
+    with suppress(OSError):
+        if (path := Path("/sys/fs/ext4", device_name(folder), "errors_count")).exists():
+            return path
+    return None
 
 
 def _btrfs_of(folder: Path) -> Path | None:

@@ -9,6 +9,7 @@ Only `fallocate` outruns the thread. A job's own is checked first (`init/allocat
 shows in a count: XFS keeps one, and `brief_fills.py` has one kept for ext4 and btrfs.
 
 A job that ran while either did not hold is lost, and nothing that it did since is saved (rule 12).
+So is one whose file system has failed a write since its directory was empty, or takes no more (rule 20).
 """
 
 import asyncio
@@ -21,6 +22,7 @@ from pathlib import Path
 from tidepool.drivers.interface import Launch, OutputPositions, SafePoint, Sandbox
 from tidepool.drivers.sandbox.guards import usage
 from tidepool.drivers.sandbox.guards.brief_fills import Freed
+from tidepool.drivers.sandbox.guards.failed_writes import FailedWrites
 from tidepool.drivers.sandbox.guards.space import RESERVE_INODES, Allocated, Space
 from tidepool.model.job import Cause, Outcome
 from tidepool.model.spec import GIB, Resources
@@ -36,6 +38,7 @@ OVERCOMMIT_PAUSE_SECONDS = 10.0  # after a loss, doubled for each further one
 MOST_OVERCOMMIT_HEADROOM = GIB
 DEFAULT_DISK = Resources().disk
 FULL = "the host's disk was full"
+FAILED = "the host's disk failed a write"
 NO_ROOM = Outcome(Cause.LOST, detail="the host's disk had no room for its `fallocate`")
 _OWN_FAULTS = (Cause.DISK_LIMIT, Cause.TOO_LARGE, Cause.MEMORY_LIMIT)
 
@@ -65,6 +68,23 @@ class HostDisk:
         self._latest = (0, 0)  # a mark of `_allocated`, and what could be taken just after it
         self._freed: Freed | None = None
         self._freed_before = 0  # just before the last look
+        self._failed_writes = FailedWrites(folder)
+        self._marks: dict[Path, int] = {}  # their count when each directory was empty
+        self._marking = threading.Lock()
+
+    def begin(self, directory: Path) -> None:
+        """Call it before anything is written there. It blocks."""
+        with self._marking:
+            marks = {each: mark for each, mark in self._marks.items() if each.exists()}
+            self._marks = marks | {directory: self._failed_writes.count()}
+
+    def fault(self, launch: Launch) -> str:
+        """Why what has been read of its files or its output cannot be believed. It blocks."""
+        count = self._failed_writes.count() if launch.directory in self._marks else 0
+        if count > self._marks.get(launch.directory, count):
+            return FAILED
+        refusal = self._failed_writes.refusal()
+        return f"the host's disk takes no writes: {refusal.strerror}" if refusal else ""
 
     def usable(self, stored: int) -> tuple[int, int]:
         """What jobs and copies could really take in all, and how much more is offered without being free."""
@@ -87,8 +107,18 @@ class HostDisk:
     def release(self, guarded: "GuardedSandbox") -> None:
         self._guarded -= {guarded}
 
-    def check(self, guarded: "GuardedSandbox") -> Outcome | None:
-        """It blocks. The job's own limit comes first, as passing it may be what filled the disk."""
+    def check(self, guarded: "GuardedSandbox", has_ended: bool = False) -> Outcome | None:
+        """It blocks."""
+        if verdict := self._check_room(guarded):
+            return verdict
+        fault = self.fault(guarded.launch) if has_ended else FAILED * self._has_failed(guarded.launch)
+        return Outcome(Cause.LOST, detail=fault) if fault else None
+
+    def _has_failed(self, launch: Launch) -> bool:
+        return self._failed_writes.count_at_once() > self._marks.get(launch.directory, inf)
+
+    def _check_room(self, guarded: "GuardedSandbox") -> Outcome | None:
+        """The job's own limit comes first, as passing it may be what filled the disk."""
         launch, free = guarded.launch, self._sample().free
         if not launch.directory.exists():  # logind empties a user's shared memory at their last logout
             return Outcome(Cause.LOST, detail="the host removed its directory")
@@ -146,7 +176,7 @@ class HostDisk:
             try:
                 space = self._sample()
                 for each in self._guarded:
-                    if self._is_in_doubt(each, space.free):
+                    if self._is_in_doubt(each, space.free) or self._has_failed(each.launch):
                         each.alert()
                 self._sleep_while_steady(space)
             except Exception:  # which `check` meets too, and reports
@@ -211,7 +241,7 @@ class GuardedSandbox:
             return event
         if event == NO_ROOM:
             self._disk.pause_overcommit()
-        await self._check()
+        await self._check(has_ended=True)
         self._watching.cancel()
         return self._verdict or event
 
@@ -239,11 +269,11 @@ class GuardedSandbox:
         self._killing = self._killing or asyncio.create_task(self._sandbox.kill())
         return self._killing
 
-    async def _check(self) -> None:
+    async def _check(self, has_ended: bool = False) -> None:
         if self._killing:
             return
         try:
-            verdict = await asyncio.to_thread(self._disk.check, self)
+            verdict = await asyncio.to_thread(self._disk.check, self, has_ended)
         except Exception as error:
             verdict = Outcome(Cause.HOST_FAULT, detail=f"the host's disk cannot be measured: {error}")
         if verdict and not self._verdict:

@@ -9,6 +9,7 @@ import uuid
 from pathlib import Path
 from typing import NamedTuple
 
+from tidepool.checkpoint.file_systems import device_name
 from tidepool.drivers.sandbox.bubblewrap import JOB_USER
 
 # With less than this free, the disk may have been full between two samples. Twice as much is never offered.
@@ -51,9 +52,8 @@ class Allocated:
     """Counts what XFS has handed out, freed since or not. There `fallocate` takes a disk in no time."""
 
     def __init__(self, folder: Path) -> None:
-        device, self._block = folder.stat().st_dev, os.statvfs(folder).f_frsize
-        name = Path(f"/sys/dev/block/{os.major(device)}:{os.minor(device)}").resolve().name
-        counters = Path(f"/sys/fs/xfs/{name}/stats/stats")
+        self._block = os.statvfs(folder).f_frsize
+        counters = Path(f"/sys/fs/xfs/{device_name(folder)}/stats/stats")
         self._counters = counters if counters.exists() else None
         self.is_counted = self._counters is not None
 

@@ -3,6 +3,7 @@
 docs/formats/copy-store.md has the format, and journal/memory-in-snapshots.md the reasons.
 """
 
+import os
 from pathlib import Path
 
 from tidepool.checkpoint.errors import BadCopy
@@ -47,6 +48,10 @@ class JobMemory:
 
     def before_restore(self, virtual_files: VirtualFiles) -> None:
         self._filler = Filler(self._image, virtual_files)
+
+    def on_disk(self) -> dict[str, os.stat_result]:
+        """As in `VirtualFiles`."""
+        return self._filler.on_disk() if self._filler else {}
 
     def release(self) -> None:
         """After a dump or a restore, however it went."""

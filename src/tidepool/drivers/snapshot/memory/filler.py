@@ -2,13 +2,15 @@
 
 from __future__ import annotations
 
+import os
 import socket
 from collections.abc import Iterable, Iterator
-from contextlib import contextmanager, nullcontext
+from contextlib import ExitStack, contextmanager, nullcontext
 from functools import cached_property, partial
 from pathlib import Path
 from threading import Lock
 
+from tidepool.checkpoint import file_systems
 from tidepool.checkpoint.tables.arrays import PAGE, Array, equal_runs, np
 from tidepool.checkpoint.tables.spans import Spans, overlaps, union
 from tidepool.checkpoint.virtual_files import VirtualFiles, malformed
@@ -106,10 +108,22 @@ class Filler(Server):
         self._virtual_files = virtual_files
         self._inheritance: Inheritance | None = None
         self._turn = Lock()
+        self._deleted: dict[str, int] = {}  # the files that CRIU has made again, by the virtual files' names
+        self._open = ExitStack()
         super().__init__(image)
+
+    def on_disk(self) -> dict[str, os.stat_result]:
+        """The job's deleted files, once it is whole."""
+        with self._turn:
+            return {
+                name: its for name, at in self._deleted.items() if (its := file_systems.status_on_disk(at))
+            }
 
     def close(self) -> None:
         self.stop()
+        with self._turn:
+            self._deleted = {}
+            self._open.close()
         self._inheritance = None
         for large in ("_index", "_common"):
             vars(self).pop(large, None)
@@ -134,6 +148,10 @@ class Filler(Server):
                 return self._send_process(request.name, line)
         if request.name not in self._index.objects:
             raise malformed(f"it lacks the memory of {request.name}")
+        if request.files and self._index.objects[request.name].parts == 1:
+            with self._turn:
+                self._deleted[file_name(request.name, 0)] = kept = os.dup(request.files[0])
+                self._open.callback(os.close, kept)
         return self._send_object(request.name, line)
 
     def _send_common(self, first: int, line: socket.socket) -> None:
