@@ -57,14 +57,11 @@ def test_only_a_function_that_can_change_nothing_is_pure(source):
 
 
 def test_only_new_built_in_values_are_plain_data():
-    def sent(value, defined=()):
-        return pickle.dumps(value) + pickle.dumps(dict(defined))
-
+    sent = pickle.dumps
     assert is_plain_data(sent(((1, [2.0, {"a": None}], b""), {})))
     assert not is_plain_data(sent(defaultdict(list)))
     assert not is_plain_data(sent(print))
-    assert not is_plain_data(sent(1, {"f": 1}))
-    assert not is_plain_data(b"\x80\x04K\x01Q." + pickle.dumps({}))  # names a module's variable
+    assert not is_plain_data(b"\x80\x04K\x01Q.")  # a set in its order, or a library's NaN
 
 
 @pytest.mark.parametrize("adding", ["register_error('counting', lambda _: 0)", "register(lambda _: None)"])

@@ -6,7 +6,7 @@ import pickle
 import sys
 from collections.abc import Callable
 from contextlib import suppress
-from functools import cached_property, partial
+from functools import partial
 from pathlib import Path
 from types import FunctionType, ModuleType
 from typing import Any
@@ -14,20 +14,21 @@ from typing import Any
 from tidepool.client.executor.job.graph import CACHED, Graph, Reading, in_libraries
 from tidepool.client.executor.job.parcel import Imports, Parcel, State, Variable
 from tidepool.client.executor.own_modules import OwnModules, imports_of_file
-from tidepool.client.executor.pickler import Pickler, optional
-from tidepool.client.executor.settings import library_settings
+from tidepool.client.executor.pickler import Arguments, Pickler, optional
+from tidepool.client.executor.settings import generator_settings, library_settings
 
 SMALL_BYTES = 16 << 10  # a value that also travels alone, in case the statement that makes it fails
 
 
 class Function:
-    """Packed once, however many calls `map` makes of it, unless their arguments bring more code."""
+    """Packed once for all the calls of a `map`, unless it `is_lazy` or their arguments bring more code."""
 
-    def __init__(self, function: Callable[..., Any], software: Path | None, initializer: object) -> None:
-        self._function, self._initializer, self._own = function, initializer, OwnModules(software)
-        self._modules: set[str] = set()  # that arguments have named
-        self._defined: dict[str, object] = {}  # the script's classes and functions among arguments
-        self.has_inputs = False
+    def __init__(
+        self, function: Callable[..., Any], software: Path | None, initializer: object, is_lazy: bool = False
+    ) -> None:
+        self._function, self._initializer, self._software = function, initializer, software
+        self._is_lazy, self.parcel, self.has_inputs = is_lazy, b"", False
+        self._generators = generator_settings()  # or arguments that are drawn would make each parcel differ
         inner = function.func if isinstance(function, partial) else function
         self.name: str = getattr(inner, "__name__", type(inner).__name__)
         self.kind = self.name, getattr(inner, "__code__", None)
@@ -35,31 +36,33 @@ class Function:
     def __call__(self, *args: Any) -> Any:
         return self._function(*args)
 
-    @property
-    def parcel(self) -> bytes:
-        return self._packing.parcel
-
     def pack(self, args: tuple[object, ...], kwargs: dict[str, Any]) -> bytes:
-        """The script's code among the arguments goes with the function, so that both share its variables."""
-        pickler, pickled = self._packing.arguments((args, kwargs))
+        """Returns the arguments, and brings `parcel` up to date."""
+        if is_new := self._is_lazy or not self.parcel:
+            self._own, self._modules, self._defined = (
+                OwnModules(self._software),
+                set[str](),
+                dict[str, object](),
+            )
+        pickled = (pickler := Arguments(self._own)).pickled((args, kwargs))
         modules = {name for name in pickler.modules if self._own.sources([name])}
-        modules -= self._packing.sources.keys() | self._modules
-        if not modules and all(self._defined.get(name) is each for name, each in pickler.defined.items()):
-            return pickled
-        self._defined |= pickler.defined
-        self._modules |= modules
-        del self._packing
-        return self._packing.arguments((args, kwargs))[1]
+        defined = (
+            name in self._defined and self._defined[name] is each for name, each in pickler.defined.items()
+        )
+        if is_new or modules - self._modules or not all(defined):
+            self._pack(self._modules | modules, self._defined | pickler.defined)
+        return pickled
 
-    @cached_property
-    def _packing(self) -> "_Packing":
+    def _pack(self, modules: set[str], defined: dict[str, object]) -> None:
         in_libraries.cache_clear()
-        value = self._function, library_settings(), self._initializer, self._defined
+        value = self._function, [*library_settings(), *self._generators], self._initializer, defined
         _with_definitions(trial := Pickler(self._own), value)
-        names = {*trial.modules, *self._modules}
+        names = {*trial.modules, *modules}
         while more := (packing := _Packing(self._own, value, names)).further_modules():
             names |= more
-        return packing
+        self._modules, self._defined = modules, defined
+        if packing.parcel != self.parcel:  # or calls would keep many copies of it
+            self.parcel = packing.parcel
 
 
 class _Packing:
@@ -69,9 +72,8 @@ class _Packing:
         others = (name for name in reversed(list(sys.modules)) if name in self.sources and sys.modules[name])
         imported = list(dict.fromkeys((*first, *others)))
         owners = self._graph.read(sys.modules[name] for name in imported)
-        self._function = Pickler(own, graph=self._graph)
-        function = _with_definitions(self._function, value)
-        self._classes, self._reached = dict(self._function.bare), set[str]()
+        function = _with_definitions(pickler := Pickler(own, graph=self._graph), value)
+        self._classes, self._reached = dict(pickler.bare), set[str]()
         self._small_values: dict[tuple[str, str], bytes] = {}
         # The last goes first, as each variable must bring those of its objects that later ones name.
         states = [self._state(*each) for each in reversed(owners)][::-1]
@@ -82,10 +84,6 @@ class _Packing:
     def further_modules(self) -> set[str]:
         """The user's modules that only the values of variables name."""
         return {name for name in self._reached if name in self._own} - self.sources.keys()
-
-    def arguments(self, value: object) -> tuple[Pickler, bytes]:
-        pickler = Pickler(self._own, graph=self._graph, after=self._function)
-        return pickler, _with_definitions(pickler, value)
 
     def _state(self, owner: Any, readings: dict[str, Reading]) -> State:
         variables = [(name, self._variable(owner, name, readings[name])) for name in reversed(readings)]

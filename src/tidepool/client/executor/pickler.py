@@ -24,7 +24,7 @@ from weakref import WeakSet
 import cloudpickle
 
 from tidepool.client import sets
-from tidepool.client.executor.job import lacking, unpickling
+from tidepool.client.executor.job import generators, lacking, unpickling
 from tidepool.client.executor.job.caches import entries_of
 from tidepool.client.executor.job.graph import CACHED, Graph, has_its_name, in_libraries
 from tidepool.client.executor.own_modules import OwnModules, imports_in, names_in, texts_in
@@ -59,21 +59,15 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         *,
         graph: Graph | None = None,
         named_below: int = sys.maxsize,
-        after: "Pickler | None" = None,
         is_state: bool = False,
         is_trial: bool = False,
     ) -> None:
-        """The objects of the variables in `graph` whose numbers are below `named_below` are only named.
-
-        Arguments are pickled `after` their function, and leave out the classes and globals that it has.
-        """
+        """The objects of the variables in `graph` whose numbers are below `named_below` are only named."""
         self._file = io.BytesIO()
         super().__init__(self._file)
         self._own, self._graph, self._named_below = own, graph or Graph(own), named_below
-        self._is_state, self._is_arguments, self._is_trial = is_state, bool(after), is_trial
+        self._is_state, self._is_trial = is_state, is_trial
         self._wanted: set[int] = set()  # the ids of the script's variables that go
-        self._had: set[object] = after._sent if after else set()
-        self._sent: set[object] = set()  # the script's classes, and the names of its globals
         self._unlisted: dict[int, ModuleType] = {}  # by the ids of their dictionaries
         self.modules: dict[str, None] = {}
         self._sets: dict[int, sets.InOrder] = {}
@@ -121,16 +115,18 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             return Path, (value.as_posix(),)
         if isinstance(value, decimal.Context) and value is decimal.getcontext():
             return decimal.getcontext, ()
-        of: Any = type(value)
-        is_a_librarys = not self._is_arguments and of.__module__ not in self._own
-        if is_a_librarys and (place := in_libraries(of).get(id(value))):
+        if place := generators.place_of(value, self._own) or self._in_a_library(value):
             return unpickling.attribute_of, place
         return self._view(value) or self._instance(value)
+
+    def _in_a_library(self, value: object) -> tuple[str, str] | None:
+        kind: Any = type(value)
+        return None if kind.__module__ in self._own else in_libraries(kind).get(id(value))
 
     def _view(self, array: Any) -> Any:
         """An array that is part of another stays so. A script's small part of a large one is only copied."""
         kind = getattr(sys.modules.get("numpy"), "ndarray", None)
-        if self._is_arguments or type(array) is not kind or type(whole := array.base) is not kind:
+        if type(array) is not kind or type(whole := array.base) is not kind:
             return None
         if not self._is_state and id(array) not in self._wanted:  # such as an argument of a `partial`
             return None
@@ -167,7 +163,7 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         has_name = (is_own or is_scripts) and has_its_name(value)
         if is_own:
             self.modules[value.__module__] = None
-        elif has_name and "." not in value.__qualname__ and value.__qualname__ not in self._had:
+        elif has_name and "." not in value.__qualname__:
             self.defined[value.__qualname__] = value
         if isinstance(value, type):
             return self._class(value)
@@ -211,10 +207,7 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         module = function.__globals__.get("__name__", "")
         if function.__globals__ is getattr(sys.modules.get(module), "__dict__", None):
             if module == "__main__":
-                slots["__globals__"] = self._reached_by_name(function) | slots["__globals__"]
-                used = {name: each for name, each in slots["__globals__"].items() if name not in self._had}
-                self._sent.update(used)
-                self._wanted.update(map(id, used.values()))
+                used = self._to_send(self._reached_by_name(function) | slots["__globals__"])
                 scope, slots["__globals__"] = _Call(unpickling.globals_of, (module,)), used
             elif module in self._own:
                 self.modules[module] = None
@@ -228,6 +221,10 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
                 "_classes_of_the_script": optional(list(filter(self._can_send, kinds)))
             }
         return make, (code, scope, *others), (attributes, slots), *rest
+
+    def _to_send(self, variables: dict[str, object]) -> dict[str, object]:
+        self._wanted.update(map(id, variables.values()))
+        return variables
 
     def _reached_by_name(self, function: FunctionType) -> dict[str, object]:
         """The script's variables that it may look up, as pandas does for `@name` in a query."""
@@ -246,11 +243,29 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             # Without them its instances would come back with a dictionary, which the caller's cannot take.
             arguments = (*arguments[:3], arguments[3] | {"__slots__": slots}, *arguments[4:])
         self.bare[id(kind)] = _Call(make, arguments)
-        if kind in self._had:
-            return make, arguments
-        self._sent.add(kind)
         if not isinstance(kind, EnumMeta):
             return make, arguments, *reduced[2:]
         members: dict[str, Any] = dict(kind.__members__)
         state = finish, state, {name: vars(member) for name, member in members.items()}
         return make, arguments, state, None, None, unpickling.finish_enum
+
+
+class Arguments(Pickler):
+    """Copies them. What they need of the script is left in `defined`, to go with the function."""
+
+    def reducer_override(self, value: Any) -> Any:
+        is_code = isinstance(value, type | FunctionType | CACHED)
+        is_kept = is_code and (
+            value.__module__ == "__main__" if has_its_name(value) else isinstance(value, type)
+        )
+        if is_kept or type(value) is object:  # which are known by their identity
+            self.defined[name := f"_argument_{id(value)}"] = value
+            return unpickling.attribute_of, ("__main__", name)
+        return super().reducer_override(value)
+
+    def _to_send(self, variables: dict[str, object]) -> dict[str, object]:
+        self.defined |= variables
+        return {}
+
+    def _in_a_library(self, value: object) -> None:
+        return None

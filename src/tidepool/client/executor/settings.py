@@ -4,6 +4,7 @@ import os
 import pickle
 import sys
 from collections.abc import Callable
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -60,7 +61,8 @@ def _of_logging(it: Any) -> object:
 
 
 # For each module, how to read a setting from `it`, and the statement that sets that `value` in a job.
-_SETTINGS: list[tuple[str, Callable[[Any], object], str]] = [
+_Setting = tuple[str, Callable[[Any], object], str]
+_SETTINGS: list[_Setting] = [
     ("sys", lambda it: it.argv, "it.argv[:] = value"),
     ("sys", lambda it: it.getrecursionlimit(), "it.setrecursionlimit(value)"),
     ("sys", lambda it: it.get_int_max_str_digits(), "it.set_int_max_str_digits(value)"),
@@ -72,7 +74,6 @@ _SETTINGS: list[tuple[str, Callable[[Any], object], str]] = [
         ),
         "for name in value: setattr(it.getcontext(), name, value[name])",
     ),
-    ("random", lambda it: it.getstate(), "it.setstate(value)"),
     (
         "warnings",
         lambda it: [(*each[:2], each[2].__module__, each[2].__name__, *each[3:]) for each in it.filters],
@@ -86,11 +87,6 @@ _SETTINGS: list[tuple[str, Callable[[Any], object], str]] = [
         "it.set_printoptions(**value, formatter=it.get_printoptions()['formatter'])",
     ),
     (
-        "numpy.random",
-        lambda it: tuple(getattr(each, "tolist", lambda each=each: each)() for each in it.get_state()),
-        "it.set_state(value)",
-    ),
-    (
         "matplotlib",
         lambda it: {
             k: v for k, v in dict.items(it.rcParams) if k != "backend" and v != it.rcParamsDefault[k]
@@ -100,11 +96,22 @@ _SETTINGS: list[tuple[str, Callable[[Any], object], str]] = [
     ("logging", _of_logging, _SET_LOGGING),
     ("mpmath", lambda it: it.mp.prec, "it.mp.prec = value"),
 ]
+_GENERATORS: list[_Setting] = [
+    ("random", lambda it: it.getstate(), "it.setstate(value)"),
+    (
+        "numpy.random",
+        lambda it: tuple(getattr(each, "tolist", lambda each=each: each)() for each in it.get_state()),
+        "it.set_state(value)",
+    ),
+]
 
 
-def library_settings() -> list[tuple[str, str, bytes]]:
+def library_settings(settings: list[_Setting] = _SETTINGS) -> list[tuple[str, str, bytes]]:
     return [
         (module, statement, pickle.dumps(read(sys.modules[module])))
-        for module, read, statement in _SETTINGS
+        for module, read, statement in settings
         if module in sys.modules
     ]
+
+
+generator_settings = partial(library_settings, _GENERATORS)

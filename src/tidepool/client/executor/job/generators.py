@@ -4,7 +4,7 @@ import hashlib
 import pickle
 import random
 import sys
-from collections.abc import Callable, Container, Iterator
+from collections.abc import Container, Iterator
 from contextlib import contextmanager, suppress
 from functools import partial
 from types import ModuleType
@@ -12,11 +12,12 @@ from typing import Any, NamedTuple
 
 from .graph import Graph
 
-_GLOBAL: dict[str, Callable[[Any], Any]] = {
-    "random": lambda it: it._inst,
-    "numpy.random": lambda it: it.mtrand._rand,
-    "torch": lambda it: it.default_generator,
+_GLOBAL = {
+    "random": ("random", "_inst"),
+    "numpy.random": ("numpy.random.mtrand", "_rand"),
+    "torch": ("torch", "default_generator"),
 }
+_found: dict[int, dict[tuple[str, str], Any]] = {}  # by how many modules there were
 
 
 def _kinds() -> tuple[type, ...]:
@@ -34,26 +35,59 @@ def _state_of(generator: Any) -> bytes:
 
 
 def _global_generators() -> dict[ModuleType, Any]:
-    return {module: get(module) for name, get in _GLOBAL.items() if (module := sys.modules.get(name))}
+    loaded = sys.modules
+    return {loaded[name]: getattr(loaded[at], it) for name, (at, it) in _GLOBAL.items() if loaded.get(name)}
 
 
-def of_libraries(own: Container[str]) -> list[Any]:
-    """The global generators of the libraries that are imported, such as Faker's beside `random`'s."""
-    modules = (each for name, each in list(sys.modules.items()) if name not in own and name != "__main__")
-    values = (value for each in modules if type(each) is ModuleType for value in list(vars(each).values()))
-    found = *_global_generators().values(), *(each for each in values if type(each) is random.Random)
-    return list({id(each): each for each in found}.values())
+def of_libraries(own: Container[str]) -> dict[tuple[str, str], Any]:
+    """By module and name, the global generators of those that are imported, such as Faker's."""
+    if (count := len(sys.modules)) not in _found:
+        found = {
+            id(value): ((module, name), value)
+            for module, each in list(sys.modules.items())
+            if type(each) is ModuleType and module not in ("__main__", "__mp_main__")
+            for name, value in list(vars(each).items())
+            if (type(value) is random.Random or (module, name) in _GLOBAL.values()) and module not in own
+        }
+        _found[count] = dict(found.values())
+    return _found[count]
 
 
-def begin_streams(generators: list[Any], number: int) -> None:
-    """A script's first call goes on with its random numbers, and each later one has a stream of its own."""
-    for each in generators if number else ():
-        if isinstance(each, random.Random):
-            each.seed(each.getrandbits(128) + number)
-        elif hasattr(each, "manual_seed"):
-            each.manual_seed(random.Random(each.initial_seed() << 64 | number).getrandbits(63))
-        else:
-            each.seed([*each.bytes(16), number])
+def place_of(value: object, own: Container[str]) -> tuple[str, str] | None:
+    """A copy of a global generator would give every call the same numbers."""
+    places = of_libraries(own).items() if issubclass(type(value), _kinds()) else ()
+    return next((place for place, each in places if each is value), None)
+
+
+def begin_streams(own: Container[str], number: int) -> None:
+    """Gives that call a stream of its own from each, and again if a library seeds one as it is imported."""
+
+    def load(name: str, *more: object) -> object:
+        if name in sys.modules:
+            return usual(name, *more)
+        machinery["_find_and_load"] = usual  # the imports within this one are part of it
+        before = {id(each): _state_of(each) for each in of_libraries(own).values()}
+        try:
+            return usual(name, *more)
+        finally:
+            machinery["_find_and_load"] = load
+            for each in of_libraries(own).values() if name not in own else ():
+                if _state_of(each) != before.get(id(each)):
+                    _branch(each, number)
+
+    for each in of_libraries(own).values():
+        _branch(each, number)
+    machinery = vars(sys.modules["_frozen_importlib"])
+    usual, machinery["_find_and_load"] = machinery["_find_and_load"], load
+
+
+def _branch(generator: Any, number: int) -> None:
+    if isinstance(generator, random.Random):
+        generator.seed(generator.getrandbits(128) + number)
+    elif hasattr(generator, "manual_seed"):
+        generator.manual_seed(random.Random(generator.initial_seed() << 64 | number).getrandbits(63))
+    else:
+        generator.seed([*generator.bytes(16), number])
 
 
 class _Seeded(NamedTuple):

@@ -23,6 +23,9 @@ WHOLE = -1  # the number of a stand-in for all of a variable's objects
 _ATOMS = {str, bytes, int, float, complex, bool, type(None)}
 # Where Python keeps a dataclass's defaults and an enum's values.
 _HOLD_VALUES = "__dataclass_fields__", "_value_", "_unhashable_values_", "_unhashable_values_map_"
+_OF_MODULES = "name doc package loader spec file cached path builtins warningregistry annotations annotate"
+_PYTHONS = {f"__{name}__" for name in (*_OF_MODULES.split(), "conditional_annotations", "objclass")}
+_SLOTS = "member_descriptor", "getset_descriptor", "_tuplegetter"
 _MARSHAL_VERSION = 2  # the last that writes equal values alike, whether or not they are one object
 
 Address = tuple[int, int]  # a variable's number, and that of an object which it was the first to reach
@@ -44,13 +47,14 @@ def has_its_name(value: Any) -> bool:
 
 def variables_of(owner: Any) -> dict[str, object]:
     """The variables of a module, a class or an enum's member, but for what Python keeps there."""
-    found, package = {}, vars(owner).get("__name__")
+    found: dict[str, object] = {"__bases__": owner.__bases__} if isinstance(owner, type) else {}
+    package = vars(owner).get("__name__")
     for name, value in list(vars(owner).items()):
         is_code = type(value) in (FunctionType, staticmethod, classmethod, property, CACHED)
-        is_machinery = name.startswith("__") and name.endswith("__")
+        is_machinery = name in _PYTHONS or (isinstance(owner, type) and name[:2] == name[-2:] == "__")
         is_machinery |= isinstance(owner, Enum | EnumMeta) and name[0] == name[-1] == "_"
         is_machinery |= (isinstance(owner, EnumMeta) and name[0] == "_") or name == "_abc_impl"
-        is_machinery |= isinstance(owner, type) and hasattr(type(value), "__get__")
+        is_machinery |= isinstance(owner, type) and type(value).__name__ in _SLOTS
         is_machinery |= type(value) is ModuleType and value.__name__ == f"{package}.{name}"
         if is_code or name in _HOLD_VALUES or not is_machinery:
             found[name] = value
@@ -141,11 +145,11 @@ class Graph:
         if kind is type and is_compiled(value):  # which may have no name to be found by
             return value.__module__, value.__qualname__
         if issubclass(kind, type | FunctionType | CACHED) and has_its_name(value):
-            if is_own := value.__module__ in self._own:
+            if value.__module__ in self._own:
                 if not isinstance(value, type):
                     return None
                 self._owners += (value, *(value.__members__.values() if isinstance(value, EnumMeta) else ()))
-            return value.__module__, value.__qualname__, value.__bases__ if is_own else ()
+            return value.__module__, value.__qualname__
         if any(each.__module__ == "logging" and each.__name__ == "Handler" for each in kind.__mro__):
             return "handler", kind  # where a log goes changes no answer
         return None if kind.__module__ in self._own else in_libraries(kind).get(id(value))
@@ -166,7 +170,7 @@ def _parts(value: Any) -> Iterator[object]:
     elif kind is CACHED:
         yield from (value.__wrapped__, *entries_of(value))
     elif issubclass(kind, type | ModuleType):
-        yield from (getattr(value, "__bases__", ()), *variables_of(value).items())
+        yield from variables_of(value).items()
     elif numpy and issubclass(kind, numpy.ndarray):
         is_view = isinstance(whole := value.base, numpy.ndarray)
         yield from (str(value.dtype), value.shape, getattr(value, "__dict__", None))

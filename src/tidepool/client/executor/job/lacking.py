@@ -33,7 +33,9 @@ def stand_in(why: str, *, is_fatal: bool = False) -> Any:
         return functools.partial(use, use(self))
 
     uses = {f"__{name}__": use for name in _USES.split()} | {"__getattr__": get, "__hash__": type.__hash__}
-    checks = {"__class__": property(use)} if is_fatal else {}  # which `isinstance` reads
+    checks = (
+        {"__class__": property(use), "__set__": use} if is_fatal else {}
+    )  # for `isinstance` and descriptors
     return type("Lacks", (_StandIn,), uses | checks)("Lacked", (), {"__new__": use, "__init_subclass__": use})
 
 

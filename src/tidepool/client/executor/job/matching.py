@@ -4,7 +4,6 @@ import gc
 import sys
 from collections import Counter
 from collections.abc import Container
-from contextlib import suppress
 from types import ModuleType
 from typing import Any, NamedTuple
 
@@ -14,7 +13,7 @@ from .parcel import State, Variable
 from .unpicklable import is_opaque
 from .unpickling import loads_optional
 
-_ADVICE = "Make it, or change it, in the call or in an `initializer`."
+_ADVICE = "Make it, or change it, in the call or in an `initializer`. Put any file that it reads in `inputs`."
 
 
 class _Replaced(NamedTuple):
@@ -56,17 +55,21 @@ class _Matching:
 
     def _replace(self, owner: Any, name: str, variable: Variable) -> None:
         called = f"{getattr(owner, '__name__', owner)}.{name}"
-        if variable.pickled is None:
+        try:
+            value, shared = loads_optional(variable.pickled or b"", self.graph)
+            self._arrived.append(value)
+        except Exception:  # it has no pickle, or one that does not load
             why = f"{called} cannot be pickled, and may not be as a fresh import leaves it. {_ADVICE}"
             value = stand_in(why, is_fatal=True)
             shared = {WHOLE: value}
-        else:
-            value, shared = loads_optional(variable.pickled, self.graph)
-            self._arrived.append(value)
         old = self.graph.put(variable.number, shared)
         self._replaced += (_Replaced(called, at == 0, each) for at, each in old.items())
-        with suppress(AttributeError, TypeError):  # what cannot be set has not changed
-            setattr(owner, name, value)
+        try:
+            (type.__setattr__ if isinstance(owner, type) else object.__setattr__)(owner, name, value)
+        except (AttributeError, TypeError):
+            raise Lacking(
+                f"{called} is not as a fresh import leaves it, and cannot be set. {_ADVICE}"
+            ) from None
 
     def require_forgotten(self) -> None:
         """Whatever still holds an old value would go on with it. It may hold a part that has not changed."""

@@ -48,10 +48,9 @@ def is_pure(function: object) -> bool:
 
 def is_plain_data(pickled: bytes) -> bool:
     """Whether loading it makes only numbers, text and built-in containers, all of them new."""
-    pickles = _NamingNothing(io.BytesIO(pickled))
     try:
-        pickles.load()
-        return not pickles.load()
+        _NamingNothing(io.BytesIO(pickled)).load()
+        return True
     except (LookupError, pickle.UnpicklingError):
         return False
 

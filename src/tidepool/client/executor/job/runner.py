@@ -53,9 +53,11 @@ class _Process:
     def set_up(self, parcel: Parcel) -> None:
         self._classes = loads_optional(parcel.classes)  # first, as making one may run a hook
         self._graph = match(parcel.states, self._own)
-        self._function, settings, self._initializer, _ = self._load(parcel.function)
+        pickles = Unpickler(parcel.function, self._graph)
+        self._function, settings, self._initializer, of_arguments = pickles.load()
+        vars(main).update(of_arguments | pickles.load())
         apply_settings(settings)
-        self._generators = generators.of_libraries(self._own)
+        generators.of_libraries(self._own)  # once, and not in each fork
         is_pure = not self._initializer and purity.is_pure(self._function)
         self._is_pure = is_pure and purity.has_only_pythons_codecs()
 
@@ -65,19 +67,13 @@ class _Process:
     def prepare(self, call: _Call, may_draw: bool = True) -> Callable[[], object]:
         if self._graph is None:
             self.set_up(loads(call.parcel))
-        args, kwargs = self._load(call.arguments)
+        args, kwargs = loads(call.arguments)
         if self._initializer:
             self._initializer()
         self.seeded.forget()
         if may_draw:
-            generators.begin_streams(self._generators, call.number)
+            generators.begin_streams(self._own, call.number)
         return partial(self._function, *args, **kwargs)
-
-    def _load(self, pickled: bytes) -> Any:
-        pickles = Unpickler(pickled, self._graph)
-        value = pickles.load()
-        vars(main).update(pickles.load())
-        return value
 
 
 def run(sent: list[tuple[bytes, bytes, int]]) -> list[Outcome]:

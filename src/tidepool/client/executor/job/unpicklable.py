@@ -11,6 +11,7 @@ from collections.abc import Callable
 from typing import Any
 
 _WORD_BYTES = 8
+_COMPARED_PAGES = 8192  # of a database
 
 
 class Opaque(Exception):
@@ -35,18 +36,20 @@ def _file(file: Any) -> object:
     if file.closed:
         return "closed"
     name = os.path.basename(file.name) if isinstance(getattr(file, "name", None), str) else None
-    return name, getattr(file, "mode", None), file.readable() and file.seekable() and file.tell()
+    is_read = file.readable() and file.seekable()
+    size = is_read and name and os.fstat(file.fileno()).st_size  # one that was not sent may be made empty
+    return name, getattr(file, "mode", None), is_read and file.tell(), size
 
 
 def _database(connection: Any) -> object:
-    """A file's content is an input. One in memory is compared without its header, which has versions."""
-    plain = connection.cursor()
+    """By content, without its header, which has versions. No import makes a large one, so that was sent."""
+    plain, contents = connection.cursor(), []
     plain.row_factory = None
-    [[file, is_used]] = plain.execute(
-        "select file, (select page_count from pragma_page_count) from pragma_database_list where seq = 0"
-    )
-    content = os.path.basename(file) or (is_used and connection.serialize()[100:])
-    return content, connection.row_factory, connection.text_factory, connection.in_transaction
+    for [name] in plain.execute("select cast(name as blob) from pragma_database_list").fetchall():
+        [[pages]] = plain.execute(f'pragma "{name.decode()}".page_count')
+        is_small = 0 < pages <= _COMPARED_PAGES
+        contents += [connection.serialize(name=name.decode())[100:] if is_small else pages] * bool(pages)
+    return tuple(contents), connection.row_factory, connection.text_factory, connection.in_transaction
 
 
 def _library(library: Any) -> object:
