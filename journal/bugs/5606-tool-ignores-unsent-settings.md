@@ -1,6 +1,6 @@
 # 5606: a tool in a Snakemake job ran without its undeclared settings
 
-State: fixed. Found by independent testing of connectors.
+State: fixed for files, and open for variables. Found by independent testing of connectors.
 
 **Cause.** A file that is not sent is an unreadable placeholder, and `configparser` skips what it cannot read.
 
@@ -20,3 +20,7 @@ That missed a name that is computed, or built into an installed tool.
 **Second fix.** The host [watches readable placeholders](../unsent-files.md), so any tool that opens one fails its job by name. Variables, and what the Snakefile's own programs write, are stated limits. `tests/snapshot/test_unsent_files.py` has the watch's tests.
 
 **Third fix.** A file in `.git`, or in a folder beyond the first 5,000 names, had no placeholder. A job now gets [every name, or is refused](../unsent-files.md#every-name-or-a-refusal). Files outside the project are [9500](9500-a-tool-ignores-a-file-outside-the-project.md).
+
+**Fourth fix.** A program that the Snakefile starts could write over an input as the job read the Snakefile again. At the first such start, the smallest 16 MB of the sent files are copied, and the rest are watched by size and time. Afterwards the copies of those that changed are put back, and a change to any other fails the job by name. An `Executor`'s imports share this. `test_a_program_that_the_snakefile_runs_does_not_write_over_an_input` shows it.
+
+**Left.** A tool goes on without a variable that `envvars` does not declare. A `getenv` reads the program's own memory, so nothing can see it, and sending every variable would put the user's keys on other people's desktops. `test_a_tool_does_not_go_on_without_a_variable` is an expected failure.

@@ -156,7 +156,6 @@ def _beside(workflow: Any, spec: Any, suffix: str) -> Any:
 
 
 def uploads_beyond(usual: JobSpec, own: JobSpec) -> dict[str, Any]:
-    """Only these decide whether a job can be taken over, since each run packs Snakemake's afresh."""
     keys = ("software", "data", "container")
     return {key: getattr(own, key) for key in keys if getattr(own, key) != getattr(usual, key)}
 

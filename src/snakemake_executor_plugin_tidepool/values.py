@@ -8,7 +8,8 @@ import re
 import sys
 import sysconfig
 from argparse import Namespace
-from collections.abc import Iterator
+from collections import OrderedDict
+from collections.abc import Callable, Iterable, Iterator
 from enum import EnumMeta
 from functools import cache, partial
 from itertools import chain, repeat
@@ -20,25 +21,27 @@ from snakemake_executor_plugin_tidepool.in_job import SNAKEFILE, bound_values, f
 from snakemake_executor_plugin_tidepool.paths import is_in
 from tidepool.client import sets
 
+Pickling = Callable[[object, dict[str, Any]], bytes | None]
+
+_LIMIT = re.compile(r"(mem|disk)(_mi?b)?|runtime")
 _RESOURCES_OF_THE_HOST = {"tmpdir", "_cores", "_nodes"}
 _INSTALLED = tuple(f"{folder}/" for folder in sysconfig.get_paths().values())
 _WRAPPERS: tuple[Any, ...] = (FunctionType, staticmethod, classmethod, type(cache(print)))
 
 
-def values_of(job: Any, made: set[Path]) -> dict[str, Any]:
+def values_of(job: Any, made: set[Path], pickled: Pickling | None = None) -> dict[str, Any]:
     """What follows from a file that is still to be `made`, as in a group, is left to the job."""
     from snakemake.shell import shell
 
-    scope = job.rule.run_func.__globals__
-    variables: dict[str, dict[str, object]] = {}
-    for own, name in _variables_of(job):
-        if pickled := _whole_or_in_parts(own[name], scope, set()):
-            variables.setdefault(SNAKEFILE if own is scope else own["__name__"], {})[name] = pickled
+    scope, pickled = job.rule.run_func.__globals__, pickled or _pickled
     is_early = any(is_in(file, made) for file in job.input)
-    params = [
-        None if is_early and _takes(given, "input") else _pickled(value, scope)
-        for value, given in zip(job.params, chain(job.rule.params, repeat(None)), strict=False)
-    ]
+    given = list(zip(job.params, chain(job.rule.params, repeat(None)), strict=False))
+    params = [None if is_early and _takes(how, "input") else pickled(value, scope) for value, how in given]
+    left = [how for (_, how), sent in zip(given, params, strict=True) if sent is None]
+    variables: dict[str, dict[str, object]] = {}
+    for own, name in _variables_of(job, job.rule.params if pickled is _pickled else left):
+        if sent := _whole_or_in_parts(own[name], scope, set(), pickled):
+            variables.setdefault(SNAKEFILE if own is scope else own["__name__"], {})[name] = sent
     files = {"input": job.input, "output": job.output, "log": job.log}
     resources = {
         name: each
@@ -59,16 +62,36 @@ def values_of(job: Any, made: set[Path]) -> dict[str, Any]:
     }
 
 
-def _whole_or_in_parts(value: Any, scope: dict[str, Any], seen: set[int]) -> object:
+def work_of(job: Any, made: set[Path]) -> bytes:
+    """The values that decide what it makes, alike in every run. Snakemake too takes inputs in any order."""
+    values, scope = values_of(job, made, canonical), job.rule.run_func.__globals__
+    inputs, places = values["input"]
+    values["input"] = (
+        set(inputs),
+        {name: set(inputs[at : end or at + 1]) for name, (at, end) in places.items()},
+    )
+    values["resources"] = {k: v for k, v in values["resources"].items() if not _LIMIT.fullmatch(k)}
+    del values["threads"]
+    settings = (
+        job.dag.workflow.workflow_settings.wrapper_prefix,
+        job.dag.workflow.output_settings.benchmark_extended,
+    )
+    config = _whole_or_in_parts(scope.get("config"), scope, set(), canonical)
+    return canonical((values, config, str(settings)), {}) or os.urandom(16)
+
+
+def _whole_or_in_parts(value: Any, scope: dict[str, Any], seen: set[int], pickled: Pickling) -> object:
     """Of a class, or of what holds code, the job's own gets the parts that can travel."""
-    if not callable(value) and (pickled := _pickled(value, scope)):
-        return pickled
+    if not callable(value) and (whole := pickled(value, scope)):
+        return whole
     is_own_code = isinstance(value, FunctionType) and (
         value.__globals__ is scope or _is_own(value.__globals__)
     )
     if (is_own_code or type(value) is partial) and id(value) not in seen:
         bound = bound_values(value)
-        sent = {key: _whole_or_in_parts(each, scope, seen | {id(value)}) for key, each in bound.items()}
+        sent = {
+            key: _whole_or_in_parts(each, scope, seen | {id(value)}, pickled) for key, each in bound.items()
+        }
         # A flag in a closure may say that a connection there is open.
         is_whole = all(part is not None or inspect.isroutine(bound[key]) for key, part in sent.items())
         return {key: part for key, part in sent.items() if part and (is_whole or key[0] != "__closure__")}
@@ -85,15 +108,15 @@ def _whole_or_in_parts(value: Any, scope: dict[str, Any], seen: set[int]) -> obj
         key: part
         for key, each in list(parts.items())
         if type(key) in (str, int) and str(key)[:2] != "__" and not hasattr(type(each), "__get__")
-        if (part := _whole_or_in_parts(each, scope, seen))
+        if (part := _whole_or_in_parts(each, scope, seen, pickled))
     }
 
 
-def _variables_of(job: Any) -> Iterator[tuple[dict[str, Any], str]]:
-    """Those that the rule's code may name, in the Snakefile and in the workflow's own modules."""
+def _variables_of(job: Any, params: Iterable[object]) -> Iterator[tuple[dict[str, Any], str]]:
+    """Those that its code or `params` may name, in the Snakefile and in the workflow's own modules."""
     scope = job.rule.run_func.__globals__
     scopes, words, seen = {id(scope): scope}, set[str](), set[tuple[int, str]]()
-    reached = [job.rule.run_func, *job.rule.params]
+    reached = [job.rule.run_func, *params]
     while reached:
         for value in reached:
             if isinstance(value, ModuleType) and _is_own(vars(value)):
@@ -195,6 +218,15 @@ def _pickled(value: object, scope: dict[str, Any]) -> bytes | None:
     return file.getvalue()
 
 
+def canonical(value: object, scope: dict[str, Any]) -> bytes | None:
+    """A pickle that nothing loads. It is the same for equal values, whatever their order and sharing."""
+    try:
+        _Canonical(file := io.BytesIO(), scope).dump(value)
+    except Exception:  # as for a value that holds itself
+        return _pickled(value, scope)
+    return file.getvalue()
+
+
 def _is_the_snakefiles(kind: type) -> bool:
     """No module has it, so it goes by its name."""
     return getattr(sys.modules.get(kind.__module__), kind.__name__, None) is not kind
@@ -221,3 +253,22 @@ class _Pickler(pickle.Pickler):
                 return str, ("".join(value),)
             raise pickle.PicklingError
         return NotImplemented
+
+
+class _Canonical(_Pickler):
+    def __init__(self, file: io.BytesIO, scope: dict[str, Any]) -> None:
+        super().__init__(file, scope)
+        self._file, self.fast = file, True  # which leaves out whether two objects are one
+
+    def persistent_id(self, value: Any) -> object:
+        is_mapping = isinstance(value, dict) and type(value) is not OrderedDict
+        if not (is_mapping or isinstance(value, set | frozenset)):
+            return self._classes.get(id(value))
+        inner, items = _Canonical(io.BytesIO(), {}), []
+        inner._classes = self._classes
+        for each in value.items() if is_mapping else value:
+            inner._file.seek(0)
+            inner._file.truncate()
+            inner.dump(each)
+            items.append(inner._file.getvalue())
+        return type(value).__name__, sorted(items), list(getattr(value, "__dict__", {}).items())

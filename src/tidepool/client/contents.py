@@ -12,12 +12,24 @@ from tidepool.model.lru import LruCache
 from tidepool.model.spec import Bundle
 
 _without_times = LruCache[Bundle, Digest](100_000)  # of the bundles that this process has made
+_as_software = LruCache[Digest, Digest](100_000)
 _lock = threading.Lock()
 
 
 def remember(bundle: Bundle, digest_without_times: Digest) -> None:
     with _lock:
         _without_times.put(bundle, digest_without_times)
+
+
+def remember_software(bundle: Bundle, digest_without_bytecode: Digest) -> None:
+    with _lock:
+        _as_software.put(bundle.digest, digest_without_bytecode)
+
+
+def as_software(bundle: Bundle) -> Digest:
+    """The same for the same programs, however often this process or another has packed them."""
+    with _lock:
+        return _as_software.get(bundle.digest) or bundle.digest
 
 
 def as_own(bundle: Bundle) -> Bundle:

@@ -57,8 +57,10 @@ class Session:
         client.cancel(self._keeper)
         complete = client.spec(self._keeper)
         self.spec = replace(spec, **{key: getattr(complete, key) for key in _COMPLETED})
-        self._has_default = bool(complete.container and not spec.container)
-        if not self._has_default:  # which is only lent, so a job cannot name it once it has been replaced
+        self.default_container = None if spec.container else complete.container
+        if (
+            not self.default_container
+        ):  # which is only lent, so a job cannot name it once it has been replaced
             self.spec = replace(self.spec, container=complete.container or NO_CONTAINER)
 
     def with_inputs(self, inputs: Inputs) -> "Session":
@@ -117,7 +119,7 @@ class Session:
         state = "was held, and is now cancelled" if view.state is JobState.HELD else f"ended as {view.state}"
         where = '\nIt ran in the pool\'s default container. To run outside it, name the container "none".'
         story = f"Job {view.id} {state}. {_reason(view)}\n{stderr.decode(errors='replace')}".strip()
-        return story + where * self._has_default
+        return story + where * bool(self.default_container)
 
     def discard(self, job: JobId) -> None:
         try:

@@ -104,6 +104,8 @@ def upload(
             if isinstance(progress, Batch):
                 progress.done[path] = manifest
             contents.remember(packed.bundle, packed.digest_without_times)
+            if isinstance(packed, Packed):
+                contents.remember_software(packed.bundle, packed.digest_without_bytecode)
             return packed.bundle
         move_parts(send, {part: sizes[part] for part in wanted.parts}, sum(sizes.values()), progress)
     raise TidepoolError(Code.UNAVAILABLE, "The brokers keep losing parts of the inputs. Try again later.")

@@ -120,6 +120,12 @@ class Packed(Description):
         files = (item.entry for item in items_of(self.entries, self.manifest.data))
         return blobs.digest_of(msgspec.msgpack.encode([replace(each, mtime_ns=0) for each in files]))
 
+    @property
+    def digest_without_bytecode(self) -> Digest:
+        """Nor does it change with what Python caches beside its modules as they are used."""
+        files = (each for each in self.entries if b"__pycache__" not in each.path.split(b"/"))
+        return blobs.digest_of(msgspec.msgpack.encode([replace(each, mtime_ns=0) for each in files]))
+
     def blob(self, digest: Digest) -> bytes:
         """The manifest or a part. Threads may call this at once."""
         content = self.contents.get(digest) or self._reread(self._recipes[digest])

@@ -98,7 +98,7 @@ class _Matching:
 
 
 def _can_change(value: object) -> bool:
-    return type(value).__hash__ is None or hasattr(value, "__dict__") or is_opaque(value)
+    return type(value).__hash__ is None or bool(type(value).__dictoffset__) or is_opaque(value)
 
 
 def _held_from_outside(replaced: list[_Replaced]) -> set[int]:
