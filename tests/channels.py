@@ -45,6 +45,7 @@ class Channel:
         ]
         info = {
             "info/paths.json": json.dumps({"paths": paths}),
+            "info/index.json": json.dumps(record),
             "info/link.json": json.dumps({"noarch": {"entry_points": commands}}),
         }
         with zipfile.ZipFile(file := self.folder / "linux-64" / f"{name}-{version}-0.conda", "w") as outer:

@@ -1,14 +1,17 @@
 """`software` as an environment.yml or a requirements.txt."""
 
+import base64
 import hashlib
 import os
 import shutil
+import subprocess
 import tarfile
 from pathlib import Path
 
 import pytest
 
 from tests.channels import BUILT_IN, PYTHON, SITE, channel  # noqa: F401
+from tests.origins import serving
 from tidepool.client.environments import environment_of
 from tidepool.files import tree
 from tidepool.files.bundle import Kind
@@ -126,7 +129,8 @@ def test_files_from_windows_are_read_and_so_is_a_change_to_an_included_one(
 
 def test_an_explicit_list_of_conda_packages_is_kept_to(packages, installed):
     files = [packages.add("one", version, {"one": version}) for version in ("1.0", "1.1")]
-    listed = f"# platform: linux-64\r\n@EXPLICIT\r\n{files[0].as_uri()}#{'0' * 32}\r\n"
+    digest = hashlib.md5(files[0].read_bytes()).hexdigest()
+    listed = f"# platform: linux-64\r\n@EXPLICIT\r\n{files[0].as_uri()}#{digest}\r\n"
     assert (installed(listed, "e.linux-64.pin.txt") / "one").read_text() == "1.0"
 
 
@@ -182,3 +186,125 @@ def test_what_cannot_be_made_is_refused_with_its_cause(packages, make, text, cau
     packages.add("climber", "1", {"../up": ""})
     with pytest.raises(TidepoolError, match=f"(?s)Cannot make the environment of .*{cause}"):
         make(text)
+
+
+def test_a_rebuilt_package_and_an_edited_file_are_noticed_wherever_they_are(packages, installed, tmp_path):
+    (tmp_path / "a #b/more").mkdir(parents=True)
+    (tmp_path / "a #b/more/base.txt").write_text("./one-1-py3-none-any.whl")
+    with serving() as server:
+        for text in "12":
+            packages.add_wheel("one", "1", {"one.py": text}).rename(tmp_path / "a #b/one-1-py3-none-any.whl")
+            packages.add_wheel("two", text, {"two.py": text})
+            (far := packages.add_wheel("far", "1", {"far.py": text})).rename(tmp_path / far.name)
+            server.files[f"/{far.name}"] = (tmp_path / far.name).read_bytes()
+            listed = f"# \xe9\n-r more/base.txt\ntwo=={text}\n{server.url}/{far.name}".encode("latin-1")
+            top = installed(listed, "a #b/requirements.txt")
+            assert [(top / SITE / f"{name}.py").read_text() for name in ("one", "two", "far")] == [text] * 3
+    for text in "12":
+        packages.add("tool", "1", {"tool": text})
+        assert (installed("dependencies: [tool]") / "tool").read_text() == text
+
+
+def test_the_files_own_index_is_used_with_its_password(packages, installed, monkeypatch, tmp_path):
+    def guarded(content, **headers):
+        def serve(handler):
+            is_known = handler.headers["Authorization"] == f"Basic {base64.b64encode(b'ada:p@ss').decode()}"
+            handler.begin(200 if is_known else 401, len(content), **headers)
+            handler.wfile.write(content * (handler.command == "GET"))
+
+        return serve
+
+    own = (wheel := packages.add_wheel("one", "1", {"one.py": "own"})).read_bytes()
+    (packages.wheels / "one").mkdir()
+    packages.add_wheel("one", "1", {"one.py": "public"}).rename(packages.wheels / "one" / wheel.name)
+    (packages.wheels / "one/index.html").write_text(page := f'<a href="{wheel.name}">{wheel.name}</a>')
+    monkeypatch.setenv("PASSWORD", "p%40ss")
+    with serving() as server:
+        server.files["/one/"] = guarded(page.encode(), **{"Content-Type": "text/html"})
+        server.files[f"/one/{wheel.name}"] = guarded(own)
+        listed = f"--index-url {server.url.replace('//', '//ada:${PASSWORD}@')}\none"
+        assert (installed(listed, "requirements.txt") / SITE / "one.py").read_text() == "own"
+    assert not any(
+        b"p%40ss" in each.read_bytes() for each in tmp_path.glob("cache/tidepool/*/*") if each.is_file()
+    )
+
+
+def test_early_releases_are_taken_if_the_file_says_so(packages, installed):
+    for version in "1", "2rc1":
+        packages.add_wheel("one", version, {"one.py": version})
+    for text, version in ("one", "1"), ("--pre\none", "2rc1"):
+        assert (installed(text, "requirements.txt") / SITE / "one.py").read_text() == version
+
+
+def test_every_kind_of_hash_is_checked(packages, make):
+    wheel, tool = packages.add_wheel("one", "1", {}), packages.add("tool", "1", {})
+    for text, file, kind in (
+        ("one==1 --hash=sha512:%s", wheel, "sha512"),
+        (f"one @ {wheel.as_uri()}#sha256=%s", wheel, "sha256"),
+        (f"@EXPLICIT\n{tool.as_uri()}#%s", tool, "md5"),
+        (f"@EXPLICIT\n{tool.as_uri()}#%s", tool, "sha256"),
+    ):
+        assert make(text.replace("%s", hashlib.new(kind, file.read_bytes()).hexdigest()), "list.txt").bundle
+        with pytest.raises(TidepoolError, match="hash"):
+            make(text.replace("%s", hashlib.new(kind).hexdigest()), "list.txt")
+
+
+def test_an_explicit_list_gets_the_files_at_its_addresses(packages, installed, tmp_path):
+    (lab := tmp_path / "lab/noarch").mkdir(parents=True)
+    own = packages.add("one", "1", {"site-packages/one.py": "own"}, noarch="python").rename(
+        lab / "one-1-0.conda"
+    )
+    packages.add("one", "1", {"site-packages/one.py": "public"}, noarch="python")
+    listed = f"@EXPLICIT\n{next(tmp_path.rglob('python-*.conda')).as_uri()}\n{own.as_uri()}"
+    assert (installed(listed, "list.txt") / SITE / "one.py").read_text() == "own"
+
+
+def test_a_channel_before_a_package_is_at_the_mirror(packages, installed, monkeypatch):
+    monkeypatch.setenv("HTTPS_PROXY", "http://127.0.0.1:1")
+    for version in "12":
+        packages.add("tool", version, {"tool": version})
+    for spec in "conda-forge::tool<2", "defaults::tool=1", "conda-forge/linux-64::tool=1=0":
+        assert (installed(f"dependencies: ['{spec}']") / "tool").read_text() == "1"
+
+
+def test_the_pip_section_breaks_no_conda_package(packages, make, installed):
+    for name, needs in ("num", ""), ("sci", "Requires-Dist: num>=2\n"):
+        metadata = {f"{SITE}/{name}-2.dist-info/METADATA": f"Name: {name}\nVersion: 2\n{needs}"}
+        packages.add(name, "2", metadata | {f"{SITE}/{name}.py": "2"}, depends=["num"] * bool(needs))
+        packages.add_wheel(name, "1", {f"{name}.py": "1"})
+    packages.add("program", "1", {"bin/program": ""}, depends=["num >=2"])
+    packages.add_wheel("tool", "1", {}, ["sci", "num<2"])
+    assert (installed("dependencies: [sci, pip: [tool]]") / SITE / "sci.py").read_text() == "1"
+    for name in "sci", "program":
+        with pytest.raises(TidepoolError, match=f"needs num 1, which conda's {name}"):
+            make(f"dependencies: [{name}, pip: [num<2]]")
+
+
+def test_lists_without_packages_or_python_lose_nothing_in_silence(packages, make, installed):
+    with pytest.raises(TidepoolError, match="names no package"):
+        make("# nothing", "requirements.txt")
+    packages.add_wheel("one", "1", {"one.py": "1"})
+    assert (installed("one=1=pypi_0", "list.txt") / SITE / "one.py").exists()
+
+
+@pytest.mark.parametrize("shell", ["sh", "bash"])
+def test_variables_have_one_order(packages, installed, shell):
+    of_package = '{"A": "package", "B": "package", "C": "package"}'
+    packages.add("tool", "1", {"etc/conda/env_vars.d/tool.json": of_package})
+    top = installed("dependencies: [tool]\nvariables: {B: file, C: file, PYTHONPATH: /work}")
+    env = dict.fromkeys("AB", "sandbox") | {
+        "C": "the job's\n",
+        "TIDEPOOL_OWN_VARIABLES": "C",
+        "PYTHONPATH": "/pool",
+    }
+    words = [
+        shutil.which(shell),
+        top / "conda-meta/activate",
+        shutil.which("printenv"),
+        "-0",
+        *"ABC",
+        "PYTHONPATH",
+        "CONDA_PREFIX",
+    ]
+    seen = subprocess.check_output(words, env=env | {"PATH": "/none"}, text=True).split("\0")
+    assert seen == ["package", "file", "the job's\n", "/work:/pool", "/software", ""]

@@ -2,6 +2,7 @@
 
 WORK = "/work"
 OWN_SOFTWARE = "/software"
+OWN_VARIABLES = "TIDEPOOL_OWN_VARIABLES"  # names those of the job's `env`, which `ACTIVATE` must leave
 ACTIVATE = (
     "conda-meta/activate"  # in software that `activates`: it sets variables, and executes its arguments
 )

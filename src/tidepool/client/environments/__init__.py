@@ -5,7 +5,6 @@ Nothing of a package is run here. The reasons are in journal/environments-from-f
 
 import logging
 import re
-import shlex
 import shutil
 import tarfile
 import time
@@ -21,28 +20,19 @@ import zstandard
 from msgspec.structs import replace
 
 from tidepool.client.cache_folder import KEEP_SECONDS, cache_folder
-from tidepool.client.environments import conda, wheels
+from tidepool.client.environments import activation, conda, wheels
+from tidepool.client.environments.fitting import fitting
 from tidepool.client.environments.layers import Environment, Layer, Member, keep, key_of, made_file, recall
-from tidepool.client.environments.packages import Package, downloaded
-from tidepool.client.environments.request import Request, read_request, refusal
+from tidepool.client.environments.packages import Package, downloaded, hash_of, local_file, refusal
+from tidepool.client.environments.request import read_request
+from tidepool.client.environments.requirements import read_requirements
 from tidepool.client.progress import Progress, ignore
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.job_paths import ACTIVATE, OWN_SOFTWARE
 from tidepool.model.spec import HOST_ARCHITECTURE
 
 DOWNLOADS = 6
-_ACTIVATION = re.compile(rb"etc/conda/activate\.d/[^/]+\.sh")
 _POST_LINK = re.compile(rb"bin/\.(.+)-post-link\.sh")
-# Packages' scripts are written for bash, and may print, read, or change the arguments or the shell's options.
-# Without arguments, it may be sourced.
-_ACTIVATE = """#!/bin/sh
-[ "$BASH_VERSION" ] || [ $# = 0 ] || ! command -v bash >/dev/null || exec bash "$0" "$@"
-export CONDA_PREFIX={prefix}
-tidepool_activate() {{ {scripts} set +eu; }}
-tidepool_activate </dev/null >&2
-{variables}
-exec "$@"
-"""
 
 log = logging.getLogger(__name__)
 
@@ -68,31 +58,48 @@ class _Maker:
 
     def make(self) -> Environment:
         request = read_request(self._file)
+        given = read_requirements(request.pip, self._file)
+        self._texts = [
+            *given.lines,
+            *request.channels,
+            *request.conda,
+            conda.alias(),
+            *wheels.settings().values(),
+        ]
         folder = str(self._file.parent) if request.pip else ""
-        solved = self._cache / key_of((request, folder))
-        latest = self._cache / key_of((bytes(self._file), request.channels))
+        solved = self._cache / key_of((request, folder, self._texts))
+        latest = self._cache / key_of((bytes(self._file), request.channels, *sorted(given.options)))
         known, earlier = (_packages_in(each) for each in (solved, latest))
-        packages = [each for each in known if each.record]
-        if not known:
-            before = [each for each in earlier if each.record]
+        if any(each.has_been_rebuilt for each in known):
+            known, earlier = [], known
+        packages = request.explicit or [each for each in known if each.record]
+        may_differ = (not (each.is_fixed or local_file(each.url)) for each in packages)
+        if not request.explicit and (not known or any(may_differ)):
+            before = [each for each in known or earlier if each.record]
             packages = conda.solve(request, HOST_ARCHITECTURE, before, self._cache)
         python = next((each for each in packages if each.name == "python"), None)
         site = conda.site_packages(python) if python else ""
         layers = self._layers(packages, site)
         if python and request.pip:
-            installed, chosen = wheels.installed_in(layers, site), known[len(packages) :]
-            if not known:
-                before = [each for each in earlier if not each.record]
-                chosen = wheels.solve(
-                    request, self._file.parent, HOST_ARCHITECTURE, python, installed, before
-                )
+            installed = wheels.installed_in(layers, site)
+            before = [each for each in known or earlier if not each.record]
+            solve = partial(wheels.solve, request.pip, given, self._file.parent, python, installed, before)
+            try:
+                chosen = fitting(solve, dict(zip(layers, packages, strict=True)), installed)
+            except wheels.Unreachable:
+                if not known:
+                    raise
+                log.warning("Not all of its pip packages can be looked up now. They stay as they were.")
+                chosen = before
             replaced = {installed[each.name].layer for each in chosen if each.name in installed}
             layers = [_without_modules(each, site) if each in replaced else each for each in layers]
             packages, layers = packages + chosen, layers + self._layers(chosen, site)
-        layers.append(self._own_layer(request, packages, layers))
+        listed = "".join(f"# {each.name} {each.version}\n" for each in packages)
+        layers.append(self._file_layer(ACTIVATE, activation.script(self._prefix, layers, request.variables)))
+        layers.append(self._file_layer("conda-meta/history", listed))  # by which programs know an environment
         environment = Environment(layers, self._prefix)
         paths = [each.path for layer in layers for each in layer.entries]
-        if self._prefix == OWN_SOFTWARE and ACTIVATE.encode() in paths:
+        if self._prefix == OWN_SOFTWARE:
             environment.bundle = replace(environment.bundle, activates=True)
         if names := [found[1].decode() for found in map(_POST_LINK.fullmatch, paths) if found]:
             log.warning("The post-link scripts of these packages are not run: %s.", ", ".join(names))
@@ -113,10 +120,13 @@ class _Maker:
         return layers
 
     def _layer(self, site: str, package: Package) -> Layer:
-        site = site if not package.record or conda.is_for_any_python(package) else ""
+        site = site if not package.record or conda.may_be_for_any_python(package) else ""
+        if not (package.sha256 or package.hashes or package.is_fixed):  # only its file tells what it is now
+            with downloaded(package, self._cache, self._texts) as file:
+                package = replace(package, sha256=hash_of(file))
 
         def members() -> Iterator[Member]:
-            with downloaded(package, self._cache) as file:
+            with downloaded(package, self._cache, self._texts) as file:
                 try:
                     yield from (
                         conda.members(file, self._prefix, site)
@@ -128,24 +138,12 @@ class _Maker:
                         f"The file of {package.name} {package.version} is damaged: {error}."
                     ) from None
 
-        return Layer(self._cache, (package.sha256 or package.url, self._prefix, site), members)
-
-    def _own_layer(self, request: Request, packages: list[Package], layers: list[Layer]) -> Layer:
-        listed = "".join(f"# {each.name} {each.version}\n" for each in packages)
-        files = {"conda-meta/history": listed}  # by which programs know a conda environment
-        paths = {each.path for layer in layers for each in layer.entries if _ACTIVATION.fullmatch(each.path)}
-        if paths or request.variables:
-            files[ACTIVATE] = _ACTIVATE.format(
-                prefix=self._prefix,
-                scripts="".join(f". {self._prefix}/{shlex.quote(path.decode())}; " for path in sorted(paths)),
-                variables="\n".join(
-                    f'[ "${{{name}+set}}" ] || export {name}={shlex.quote(value)}'
-                    for name, value in request.variables.items()
-                ),
-            )
         return Layer(
-            self._cache, files, lambda: (made_file(n, text.encode(), 0o755) for n, text in files.items())
+            self._cache, (package.sha256 or package.url, self._prefix, site, *package.hashes), members
         )
+
+    def _file_layer(self, path: str, text: str) -> Layer:
+        return Layer(self._cache, (path, text), lambda: [made_file(path, text.encode(), 0o755)])
 
     def _drop_unused(self) -> None:
         for each in self._cache.iterdir():

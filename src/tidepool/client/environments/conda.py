@@ -16,8 +16,8 @@ import msgspec
 import zstandard
 
 from tidepool.client.environments.layers import Member, command
-from tidepool.client.environments.packages import GLIBC, Package, finished, refusing
-from tidepool.client.environments.request import Request, has_builds, refusal
+from tidepool.client.environments.packages import GLIBC, Package, finished, refusal, refusing
+from tidepool.client.environments.request import FORGE, Request, has_builds
 from tidepool.files.bundle import Entry, Kind
 
 _OLD_PLACEHOLDER = "/opt/anaconda1anaconda2anaconda3"
@@ -25,7 +25,12 @@ _OWN_BUILDS = (
     "It names builds, which may be of another system or of Anaconda's own channel. Write it again with "
     "`conda env export --from-history`."
 )
-_PATHS, _LINK, _OLD_PATHS = "info/paths.json", "info/link.json", "info/has_prefix"
+_PATHS, _LINK, _OLD_PATHS, _INDEX = "info/paths.json", "info/link.json", "info/has_prefix", "info/index.json"
+_ANACONDA = "https://conda.anaconda.org/"
+
+
+def alias() -> str:
+    return os.environ.get("CONDA_CHANNEL_ALIAS", _ANACONDA).rstrip("/") + "/"
 
 
 @refusing()
@@ -34,11 +39,15 @@ def solve(request: Request, architecture: str, earlier: list[Package], cache: Pa
     import rattler
     from rattler import exceptions
 
-    alias = os.environ.get("CONDA_CHANNEL_ALIAS", "https://conda.anaconda.org")
-    config, specs = rattler.ChannelConfig(f"{alias.rstrip('/')}/"), []
+    config, specs = rattler.ChannelConfig(alias()), []
     for text in request.conda:
         try:
-            specs.append(rattler.MatchSpec(text))
+            if (spec := rattler.MatchSpec(text)).channel and "://" not in text:  # it knows of no mirror
+                name = spec.channel.base_url.removeprefix(_ANACONDA).rstrip("/")
+                url = rattler.Channel(FORGE if name == "defaults" else name, config).base_url
+                named = spec.to_canonical_string().replace(f'channel="{name}"', f'channel="{url}"')
+                spec = rattler.MatchSpec(named)
+            specs.append(spec)
         except exceptions.InvalidMatchSpecError as error:
             raise refusal(f"{text[:200]!r} names no conda package: {error}.") from None
     names = [*request.channels, *(spec.channel.base_url for spec in specs if spec.channel)]
@@ -92,17 +101,30 @@ def solve(request: Request, architecture: str, earlier: list[Package], cache: Pa
 
 
 def site_packages(python: Package) -> str:
-    usual = "lib/python{}.{}/site-packages".format(*python.version.split("."))
+    is_free_threaded = bool(re.search(r"_cp\d+t\.", python.url))
+    usual = "lib/python{1}.{2}{0}/site-packages".format("t" * is_free_threaded, *python.version.split("."))
     return str(json.loads(python.record).get("python_site_packages_path") or usual)
 
 
-def is_for_any_python(package: Package) -> bool:
-    return bool(json.loads(package.record).get("noarch") == "python")
+def may_be_for_any_python(package: Package) -> bool:
+    record = json.loads(package.record)
+    return bool(record.get("noarch") == "python" if record else "/noarch/" in package.url)
+
+
+def forbids(package: Package, other: Package, version: str) -> bool:
+    """Whether it depends on that other, and not in that version."""
+    import rattler
+
+    needs = (rattler.MatchSpec(each) for each in json.loads(package.record).get("depends", ()))
+    limits = (str(each.version) for each in needs if each.version and str(each).split()[0] == other.name)
+    return not all(rattler.VersionSpec(each).matches(rattler.Version(version)) for each in limits)
 
 
 def members(file: Path, prefix: str, site: str) -> Iterator[Member]:
-    """With `site`, it is a package for any Python, whose modules go there."""
+    """The modules of a package for any Python go to `site`."""
     info = _info(file)
+    if _INDEX in info and json.loads(info[_INDEX]).get("noarch") != "python":
+        site = ""
     placeholders = _placeholders(info)
 
     def placed(name: str) -> bytes:
@@ -155,7 +177,7 @@ def _info(file: Path) -> dict[str, str]:
         return {
             name: reader.read().decode(errors="surrogateescape")
             for each in archive
-            if (name := posixpath.normpath(each.name)) in (_PATHS, _LINK, _OLD_PATHS)
+            if (name := posixpath.normpath(each.name)) in (_PATHS, _LINK, _OLD_PATHS, _INDEX)
             and (reader := archive.extractfile(each))
         }
 

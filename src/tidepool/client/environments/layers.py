@@ -21,7 +21,7 @@ from blake3 import blake3
 from msgspec import Struct
 from msgspec.structs import replace
 
-from tidepool.client.environments.request import refusal
+from tidepool.client.environments.packages import refusal
 from tidepool.files import blobs, tree
 from tidepool.files.blobs import PART_BYTES, BlobFolder
 from tidepool.files.bundle import MAX_ENTRIES, Entry, Kind, Part, is_safe_path, parent_of, shown
