@@ -10,7 +10,7 @@ from pathlib import Path
 
 import pytest
 
-from tests.channels import BUILT_IN, PYTHON, SITE, channel  # noqa: F401
+from tests.channels import BUILT_IN, PYTHON, SITE, Channel, channel  # noqa: F401
 from tests.origins import serving
 from tidepool.client.environments import environment_of
 from tidepool.files import tree
@@ -308,3 +308,29 @@ def test_variables_have_one_order(packages, installed, shell):
     ]
     seen = subprocess.check_output(words, env=env | {"PATH": "/none"}, text=True).split("\0")
     assert seen == ["package", "file", "the job's\n", "/work:/pool", "/software", ""]
+
+
+def test_versions_stay_through_a_new_channel_a_long_rest_and_a_move(packages, make, installed, tmp_path):
+    def versions(*words):
+        top = installed(*words)
+        return [(top / name).read_text() for name in ("tool", f"{SITE}/one.py")]
+
+    def publish(version):
+        (
+            packages.add("tool", version, {"tool": version}),
+            packages.add_wheel("one", version, {"one.py": version}),
+        )
+
+    publish("1"), make(text := "dependencies: [tool, pip: [one]]"), publish("2")
+    for each in (tmp_path / "cache/tidepool/environments").iterdir():
+        os.utime(each, (0, 0))
+    make("dependencies: [python]", "other.yml")
+    assert versions(text) == ["1", "1"]
+    (tmp_path / "moved").mkdir()
+    assert versions(text, "moved/environment.yml") == ["1", "1"]
+    (lab := Channel(tmp_path / "lab")).add("added", "1", {})
+    text = f"channels: [conda-forge, '{lab.folder.as_uri()}']\ndependencies: [added, tool, pip: [one]]"
+    assert versions(text) == ["1", "1"]
+    lab.add("tool", "1", {"tool": "patched"})
+    text = f"channels: ['{lab.folder.as_uri()}', conda-forge]\ndependencies: [tool, pip: [one]]"
+    assert versions(text) == ["patched", "1"]

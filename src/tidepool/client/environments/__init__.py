@@ -68,15 +68,25 @@ class _Maker:
         ]
         folder = str(self._file.parent) if request.pip else ""
         solved = self._cache / key_of((request, folder, self._texts))
-        latest = self._cache / key_of((bytes(self._file), request.channels, *sorted(given.options)))
-        known, earlier = (_packages_in(each) for each in (solved, latest))
+        # Where the file is, and else what it says, as the project may have moved.
+        keys = (
+            (bytes(self._file), given.options),
+            request,
+            bytes(self._file),
+            (bytes(self._file), request.channels),
+        )
+        latest = [self._cache / key_of(key) for key in keys]
+        known, records = _packages_in(solved), list(map(_packages_in, latest))
+        records[2] = [each for each in records[2] if each.record]  # pip chooses afresh under other options
+        earlier = next(filter(None, records), [])
         if any(each.has_been_rebuilt for each in known):
             known, earlier = [], known
+        is_reordered = not (known or records[1] or records[3])
         packages = request.explicit or [each for each in known if each.record]
         may_differ = (not (each.is_fixed or local_file(each.url)) for each in packages)
         if not request.explicit and (not known or any(may_differ)):
             before = [each for each in known or earlier if each.record]
-            packages = conda.solve(request, HOST_ARCHITECTURE, before, self._cache)
+            packages = conda.solve(request, HOST_ARCHITECTURE, before, self._cache, is_reordered)
         python = next((each for each in packages if each.name == "python"), None)
         site = conda.site_packages(python) if python else ""
         layers = self._layers(packages, site)
@@ -103,7 +113,7 @@ class _Maker:
             environment.bundle = replace(environment.bundle, activates=True)
         if names := [found[1].decode() for found in map(_POST_LINK.fullmatch, paths) if found]:
             log.warning("The post-link scripts of these packages are not run: %s.", ", ".join(names))
-        for each in (solved, latest):
+        for each in (solved, *latest):
             keep(each, msgspec.msgpack.encode(packages))
         self._drop_unused()
         return environment
@@ -146,10 +156,11 @@ class _Maker:
         return Layer(self._cache, (path, text), lambda: [made_file(path, text.encode(), 0o755)])
 
     def _drop_unused(self) -> None:
+        """The records of what was chosen stay."""
         for each in self._cache.iterdir():
             with suppress(OSError):
-                if each.stat().st_mtime < time.time() - KEEP_SECONDS:
-                    shutil.rmtree(each) if each.is_dir() else each.unlink()
+                if each.is_dir() and each.stat().st_mtime < time.time() - KEEP_SECONDS:
+                    shutil.rmtree(each)
 
 
 def _packages_in(file: Path) -> list[Package]:

@@ -8,7 +8,7 @@ import re
 import shlex
 import tarfile
 import zipfile
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
@@ -34,8 +34,13 @@ def alias() -> str:
 
 
 @refusing()
-def solve(request: Request, architecture: str, earlier: list[Package], cache: Path) -> list[Package]:
-    """Each after what it depends on. The `earlier` ones are kept where they still fit."""
+def solve(
+    request: Request, architecture: str, earlier: list[Package], cache: Path, is_reordered: bool
+) -> list[Package]:
+    """Each after what it depends on. The `earlier` ones are kept where they still fit.
+
+    If the list of channels `is_reordered`, those that a channel before their own now has are not.
+    """
     import rattler
     from rattler import exceptions
 
@@ -69,6 +74,14 @@ def solve(request: Request, architecture: str, earlier: list[Package], cache: Pa
         sources, kept = list(channels.values()), [each.name for each in earlier]
         known = await gateway.query(sources, platforms, kept, recursive=False) if kept else []
         locked = [record for records in known for record in records if record.url in urls]
+        if is_reordered:
+            ranks = {each.url: _rank(each.url, channels) for records in known for each in records}
+            offered = {(each.name.normalized, ranks[each.url]) for records in known for each in records}
+            locked = [
+                it
+                for it in locked
+                if offered.isdisjoint((it.name.normalized, n) for n in range(ranks[it.url]))
+            ]
 
         async def by(priority: rattler.ChannelPriority) -> list[rattler.RepoDataRecord]:
             records: list[rattler.RepoDataRecord] = await rattler.solve(
@@ -98,6 +111,10 @@ def solve(request: Request, architecture: str, earlier: list[Package], cache: Pa
         for each in records
     }
     return [chosen[each.name.normalized] for each in rattler.PackageRecord.sort_topologically(list(records))]
+
+
+def _rank(url: str, channels: Iterable[str]) -> int:
+    return next((at for at, each in enumerate(channels) if url.rsplit("/", 2)[0] == each.rstrip("/")), 0)
 
 
 def site_packages(python: Package) -> str:
