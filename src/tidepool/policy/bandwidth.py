@@ -2,7 +2,8 @@
 
 Transfers are sorted into bands by their bytes over their priority's weight, and by age within a band. Each
 takes all that it can use from those behind it, since a few at full speed beat many that crawl. But every
-band keeps a floor of each link, so none starves.
+band keeps a floor of each link, so none starves. A transfer whose rate is fixed would crawl to its end on
+that, so it takes its band's share in time instead: it goes first once enough bytes have overtaken it.
 
 First saves differ, since a crowd of them is all of one age. The smallest goes first, unless one is half done.
 
@@ -39,6 +40,7 @@ OUTGROWN = 1.25  # times the budget by which a fixed rate was given
 
 Band: TypeAlias = tuple[int, int]  # lower goes first
 Rank: TypeAlias = tuple[Band, float, int]
+OVERDUE: Band = (-1 << 9, 0)
 SPENT: Band = (1 << 9, 0)  # behind all that something waits for
 
 
@@ -63,6 +65,7 @@ class Flow:
         "is_spent",
         "links",
         "on_change",
+        "overtaken",
         "owed",
         "place",
         "priority",
@@ -97,6 +100,7 @@ class Flow:
         self.bypasses_vault = False  # so the vaults must leave it room on an uplink
         self.is_small = True  # its size is trusted, so it is not given more than it could use
         self.is_spent = False  # see `LinkScheduler.set_spent`
+        self.overtaken = 0  # by the bytes of those that have started while it was first of its band
         self.rate = 0  # 0 until it starts, and never again
         self.told = 0
         self.rank: Rank = ((0, 0), since, 0)
@@ -168,7 +172,8 @@ class LinkScheduler:
         if priority is Priority.FIRST_SAVE:
             turn += tuning.shortest_first_seconds * log(max(size, 1), tuning.band_ratio)
             turn = -inf if flow.is_half_done else turn
-        flow.rank = (SPENT if flow.is_spent else (level, int(priority)), turn, next(self._numbers))
+        band = OVERDUE if self._is_overdue(flow) else (level, int(priority))
+        flow.rank = (SPENT if flow.is_spent else band, turn, next(self._numbers))
         self._recount(flow, 0, flow.rate)
         self._wait_at(flow, None)
         if flow.rate:
@@ -251,13 +256,33 @@ class LinkScheduler:
         heapq.heappush(self._unexamined, (flow.rank, next(self._numbers), flow))
 
     def _examine_next(self, link: Link, band: Band) -> None:
+        if first := self._first_at(link, band):
+            self._examine(first)
+
+    def _first_at(self, link: Link, band: Band) -> Flow | None:
         queue = self._queues[link].get(band)
         while queue and queue[0][2].place != (link, band, queue[0][1]):
             heapq.heappop(queue)
-        if queue:
-            self._examine(queue[0][2])
-        else:
+        if not queue:
             self._queues[link].pop(band, None)
+        return queue[0][2] if queue else None
+
+    def _starved(self, link: Link, by: Flow) -> list[Flow]:
+        """The first of each other band that waits there, and has nothing moving."""
+        moving = self._traffic.get(link, _IDLE).bands
+        bands = [band for band in self._queues.get(link, ()) if band != by.rank[0] and band < SPENT]
+        return [flow for band in bands if not moving.get(band) and (flow := self._first_at(link, band))]
+
+    def _is_overdue(self, flow: Flow) -> bool:
+        share = self._tuning.least_fixed_share
+        return flow.overtaken > 0 and flow.overtaken * share >= flow.size * (1 - share)
+
+    def _overtake(self, flow: Flow) -> None:
+        for other in [other for link in flow.links for other in self._starved(link, flow)]:
+            if other.is_fixed and other.rank > flow.rank and not self._is_overdue(other):
+                other.overtaken += flow.size
+                if self._is_overdue(other):
+                    self.rerank(other, other.priority, other.size)
 
     def _wait_at(self, flow: Flow, link: Link | None) -> None:
         former, band = flow.place, flow.rank[0]
@@ -283,7 +308,8 @@ class LinkScheduler:
         top = thinnest
         if flow.is_small:
             top = min(top, max(flow.size / self._least_seconds(flow, queue), tuning.least_top_rate))
-        step = max(1, int(top * (tuning.least_fixed_share if flow.is_fixed else tuning.floor_share / 2)))
+        is_choosy = flow.is_fixed and flow.rank[0] != OVERDUE
+        step = max(1, int(top * (tuning.least_fixed_share if is_choosy else tuning.floor_share / 2)))
         gain = int(min(top, flow.ceiling)) - flow.rate
         if flow.ceiling < top or not flow.rate:  # a ceiling is met exactly, to show that it is what binds
             step = min(step, max(1, gain))
@@ -300,7 +326,9 @@ class LinkScheduler:
                 for _, rate in self._victims(link, flow, gain, floors[link]):
                     room += rate
             if flow.is_fixed:  # what they take cannot be taken back
-                room = min(room, int(link.budget * (1 - tuning.floor_share)) - traffic.fixed)
+                owed = sum(not x.is_fixed or x.rank[0] == OVERDUE for x in self._starved(link, flow))
+                left = min(tuning.floor_share * (1 + owed), ALL_FLOORS_SHARE)
+                room = min(room, int(link.budget * (1 - left)) - traffic.fixed)
             if is_spare:  # the vaults go by what checkpoints leave
                 room = min(room, int(link.budget * tuning.spare_share) - traffic.spare)
             if room < gain:
@@ -317,6 +345,8 @@ class LinkScheduler:
                 gain, bottleneck = int(link.spare), link
         flow.top = thinnest
         if gain > 0:
+            if not flow.rate:
+                self._overtake(flow)
             self._set_rate(flow, flow.rate + gain)
         self._wait_at(flow, None if flow.is_fixed and flow.rate else bottleneck)
 
