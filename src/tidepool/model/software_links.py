@@ -1,6 +1,5 @@
 """Installed software names the folder that it was installed in. A job finds a link to /software there."""
 
-from pathlib import PurePosixPath
 from typing import NamedTuple
 
 from tidepool.model.job_paths import DATA, OWN_SOFTWARE, SCRATCH, SOFTWARE, WORK
@@ -28,17 +27,23 @@ class SoftwareLink(NamedTuple):
 
     @property
     def is_allowed(self) -> bool:
-        path = PurePosixPath(self.path)
-        nearest = max(filter(path.is_relative_to, (*_OPEN, *_CLOSED)), key=len, default=None)
+        nearest = max(
+            (each for each in (*_OPEN, *_CLOSED) if is_within(self.path, each)), key=len, default=None
+        )
         return (
             all(map(is_plain, self))
-            and PurePosixPath(self.target).is_relative_to(OWN_SOFTWARE)
+            and is_within(self.target, OWN_SOFTWARE)
             and nearest not in _CLOSED
-            and not any(PurePosixPath(needed).is_relative_to(path) for needed in _NEEDED_WHOLE)
+            and not any(is_within(needed, self.path) for needed in _NEEDED_WHOLE)
         )
 
     def is_below(self, folder: str) -> bool:
         return self.path.startswith(f"{folder.rstrip('/')}/")
+
+
+def is_within(path: str, folder: str) -> bool:
+    """Of plain paths. `PurePosixPath` would take a hundred times as long, on the leader's loop."""
+    return path == folder or path.startswith(f"{folder}/")
 
 
 def is_plain(path: str) -> bool:

@@ -2,10 +2,9 @@
 
 from collections.abc import Iterable
 from itertools import pairwise
-from pathlib import PurePosixPath
 
 from tidepool.model.job_paths import DATA, OWN_SOFTWARE, SCRATCH, SHARED_MEMORY, SOFTWARE
-from tidepool.model.software_links import is_plain
+from tidepool.model.software_links import is_plain, is_within
 from tidepool.model.spec import VM, JobSpec
 
 MOST_FOLDERS = 64
@@ -30,15 +29,14 @@ def objection(spec: JobSpec, at: str) -> str:
         return "it must be an absolute path below /, of up to 1,024 printable bytes, with no `.` or `..`"
     if at.startswith("/run/tidepool"):
         return "the sandbox keeps its own files there"
-    path = PurePosixPath(at)
     for needed in (*SCRATCH, "/run"):
-        if PurePosixPath(needed).is_relative_to(path):
+        if is_within(needed, at):
             return f"it would hide {needed}"
     for taken in (*_SANDBOXES, *(f"{DATA}/{name}" for name in (*spec.data, *spec.job_data))):
-        is_inside = path.is_relative_to(taken) and not path.is_relative_to(SHARED_MEMORY)
-        if is_inside or PurePosixPath(taken).is_relative_to(path):
+        is_inside = is_within(at, taken) and not is_within(at, SHARED_MEMORY)
+        if is_inside or is_within(taken, at):
             return f"the job needs {taken} for something else"
     for link in spec.software_links:
-        if path.is_relative_to(link.path):
+        if is_within(at, link.path):
             return f"its software was installed in {link.path}"
     return ""
