@@ -45,13 +45,30 @@ class Lineage:
         for number in sorted(reruns, key=int):
             earlier = self._stands_for(number)
             for job in self._jobs[number]:
-                self._reruns.setdefault(earlier + job.removeprefix(number), []).append(job)
+                for run in {earlier + job.removeprefix(number), *self._taken_from(job)}:
+                    self._reruns.setdefault(run, []).append(job)
+
+    def _taken_from(self, job: JobId) -> list[JobId]:
+        """The run of that task that came last, if the new one has taken its inputs or its checkpoint."""
+        number = submission_of(job)
+        task, was_removed = job.removeprefix(number), self._world.ledger.reread().storage.was_removed
+        named = first = submission_of(self._submissions[number].rerun_of or "")
+        while earlier := self._submissions[first].rerun_of:
+            first = submission_of(earlier)
+        runs = [submission_of(run) for start in (first, named) for run in self.runs_of(start + task)]
+        if self._has_resumed(number):
+            runs = list(filter(self._has_resumed, map(submission_of, self.runs_of(named + task))))
+        runs = [run for run in runs if int(run) < int(number) and not was_removed(run + task)]
+        return [max(runs, key=int) + task] if runs else []
+
+    def _has_resumed(self, number: JobId) -> bool:
+        return bool(self._submissions[number].origins) or self._submissions[number].resumes_nothing
 
     def _stands_for(self, number: JobId) -> JobId:
         """The run that was named, or the rerun of that in which all of these jobs last ran."""
         new = self._submissions[number]
         first = asked = submission_of(new.rerun_of or "")
-        if new.origins or new.resumes_nothing:
+        if self._has_resumed(number):
             return asked
         while earlier := self._submissions[first].rerun_of:
             first = submission_of(earlier)

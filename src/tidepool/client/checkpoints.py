@@ -41,7 +41,19 @@ def exported(call: Caller, job: JobId, *, to_resume: bool = False) -> list[Check
         for each in [job] if to_resume else late:
             call(routes.EXPORT, ExportRequest(to_resume), each)
         views = _awaited(call, job)
+    if to_resume:
+        _await_reruns(call, job)
     return [view for view in views if view.id == job or not view.can_ask]
+
+
+def _await_reruns(call: Caller, job: JobId) -> None:
+    """One that has resumed the job, and stopped too, has the later checkpoint."""
+    runs = list(call(routes.STATUS, StatusQuery(), job).reruns)
+    for run in runs:
+        view = call(routes.STATUS, StatusQuery(), run)
+        runs += [each for each in view.reruns if each not in runs]
+        if STOPPED.intersection(view.counts or [view.state]):
+            _awaited(call, run)
 
 
 def _save_first(call: Caller, job: JobId) -> None:

@@ -625,7 +625,9 @@ class Client:
                 raise
         if is_sweep:
             failed = list(self.tasks(job, state=None if "." in job else JobState.FAILED))
-            if not (failed := failed or list(self.tasks(job, state=JobState.CANCELLED))):
+            if "." not in job and (not failed or self.status(job).reruns):  # the failed may have been mended
+                failed += self.tasks(job, state=JobState.CANCELLED)
+            if not failed:
                 raise TidepoolError(Code.CONFLICT, f"Nothing in {job} has failed.")
             table, request = (
                 table_of(failed),

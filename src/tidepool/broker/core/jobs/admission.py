@@ -1,9 +1,8 @@
 """Takes new jobs in, or refuses them with a reason (P4). A refusal changes nothing."""
 
 from collections import Counter
-from collections.abc import Collection, Iterator
+from collections.abc import Collection, Iterator, Sequence
 from contextlib import contextmanager
-from itertools import filterfalse, islice
 
 import msgspec
 from msgspec.structs import replace
@@ -14,12 +13,13 @@ from tidepool.broker.core.accounts.users import Accounts
 from tidepool.broker.core.jobs.campuses import confined
 from tidepool.broker.core.jobs.dependencies import Dependencies
 from tidepool.broker.core.jobs.exports import Exports
-from tidepool.broker.core.jobs.family import Family, to_bitmap
+from tidepool.broker.core.jobs.family import Family
 from tidepool.broker.core.jobs.mending import Runs
 from tidepool.broker.core.jobs.notices import Notices
 from tidepool.broker.core.jobs.old_inputs import without_folders
 from tidepool.broker.core.jobs.parents import UNSUCCESSFUL
 from tidepool.broker.core.jobs.records import Jobs
+from tidepool.broker.core.jobs.task_sets import listed, lowest, set_of, to_bitmap
 from tidepool.broker.core.old_brokers import OldBrokers
 from tidepool.broker.core.outbox import Outbox
 from tidepool.broker.core.placement.directory import Demand, Directory
@@ -32,7 +32,7 @@ from tidepool.model.flavours import Flavour, choose_flavour
 from tidepool.model.fleet import HostState, Offer
 from tidepool.model.ids import JobId, UserName, task_of
 from tidepool.model.job import JobRecord, JobState
-from tidepool.model.spec import CONTENTS, NO_CONTAINER, SNAPSHOTS, UNLISTED, VM, Bundle, JobSpec
+from tidepool.model.spec import CONTENTS, NO_CONTAINER, SNAPSHOTS, UNLISTED, VM, Bundle, JobSpec, Origin
 from tidepool.model.units import format_size
 from tidepool.model.views import RerunRequest, SubmitRequest, Submitted
 from tidepool.policy.fair_share import FairQueue
@@ -162,22 +162,22 @@ class Admission:
     def _start_over(
         self, job: JobId, family: Family, only: JobRecord | None, request: RerunRequest
     ) -> Submitted:
-        tasks = [task_of(only.id)] if only else sorted(filter(family.has, set(request.tasks)))
-        tasks = tasks if only or request.tasks else list(family.tasks)
-        failed = [task for task in tasks if family.state_of(task) in UNSUCCESSFUL]
+        failed = family.tasks_in(UNSUCCESSFUL)
+        if named := [task_of(only.id)] if only else request.tasks:
+            failed &= set_of(filter(family.has, named))
         if not failed:
             advice = " `tidepool release` gives a held job other limits." * (JobState.HELD in family.counts)
             raise TidepoolError(
                 Code.CONFLICT, f"Nothing in {job} has failed, so there is nothing to run again.{advice}"
             )
         runs = Runs(self._jobs, family)
-        failed, last, listed_in = runs.still_failing(failed, request.excerpts)
+        failed, last, listed_in, sources = runs.still_failing(failed, request.excerpts)
         old = without_folders(last.submission, request)
         limits.check_spec(spec := _as_asked(runs.with_latest_limits(old.spec, failed), request))
         chosen = to_bitmap(failed, spec.array) if spec.array else None
         new = Submission(old.user, spec, self._clock.wall, request.key, job, chosen, lender=old.lender)
         new = replace(new, contents=request.contents, sources=(*old.sources, *request.sources))
-        return self._admit(new, len(failed), listed_in)
+        return self._admit(new, failed.bit_count(), listed_in, sources)
 
     def _resume(self, job: JobId, family: Family, only: JobRecord | None, request: RerunRequest) -> Submitted:
         old = family.submission
@@ -191,11 +191,14 @@ class Admission:
         if not tasks:
             raise TidepoolError(Code.CONFLICT, f"{job} has succeeded, so there is nothing to resume.")
         runs.require_unmended(tasks)
-        untouched = islice(filterfalse(family.records.__contains__, tasks), 1)  # they are all alike
-        known = (*filter(family.records.__contains__, tasks), *untouched)
-        records = list(filter(None, (self._jobs.record(family, task) for task in known)))
+        recorded = family.recorded_among(tasks)
+        untouched = listed(tasks ^ set_of(recorded))[:1]  # they are all alike
+        records = list(filter(None, (self._jobs.record(family, task) for task in (*recorded, *untouched))))
         self._dependencies.require_same_data(old, records)
-        origins = self._exports.origins(job, request.key, family, tasks)
+        furthest, origins = runs.furthest(tasks, self._exports.can_resume), dict[int, Origin]()
+        for run, own in furthest.items():
+            subject = job if run is family else run.job_id(lowest(own)) if only else str(run.number)
+            origins |= self._exports.origins(subject, request.key, run, own)
         spec = _as_released(old.spec, records)
         if old.reruns and spec.runtime != VM:
             spec = runs.with_latest_limits(spec, tasks)
@@ -215,9 +218,9 @@ class Admission:
             raise TidepoolError(
                 Code.TOO_LARGE,
                 f"{len(origins):,} checkpoints are more than one array can resume. Resume its jobs singly, "
-                f"as in `tidepool rerun {family.job_id(tasks[0])} --resume`.",
+                f"as in `tidepool rerun {family.job_id(lowest(tasks))} --resume`.",
             )
-        admitted = self._admit(new, len(tasks), family)
+        admitted = self._admit(new, tasks.bit_count(), family, list(furthest))
         self._exports.resumed(job)
         return admitted
 
@@ -236,7 +239,13 @@ class Admission:
             raise _key_is_taken(family)
         return Submitted(str(family.number), len(family.tasks), repeated=True)
 
-    def _admit(self, submission: Submission, count: int, rerun_of: Family | None = None) -> Submitted:
+    def _admit(
+        self,
+        submission: Submission,
+        count: int,
+        rerun_of: Family | None = None,
+        sources: Sequence[Family] = (),
+    ) -> Submitted:
         self._outbox.refuse_if(self._outbox.doubt.explain())
         limits.check_sources(submission.sources)
         if rerun_of:
@@ -272,8 +281,10 @@ class Admission:
         self._outbox.boundary()
         if rerun_of is None:
             return Submitted(str(self._jobs.add(submission).number), count)
-        family = self._jobs.add_rerun(submission, rerun_of)
-        self._dependencies.refresh(rerun_of.number, family.tasks)
+        others = (run for run in sources if len(run.submission.reruns) < MAX_RERUNS)
+        earlier_runs = list({run.number: run for run in (rerun_of, *others)}.values())
+        family = self._jobs.add_rerun(submission, earlier_runs)
+        self._dependencies.refresh([run.number for run in earlier_runs], family.tasks)
         return Submitted(str(family.number), count)
 
     def _bound(self, submission: Submission) -> Submission:

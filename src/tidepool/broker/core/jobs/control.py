@@ -202,12 +202,12 @@ class Control:
         self._outbox.boundary()
         if record and left > 1:
             self._jobs.remove_task(family, record)
-            self._dependencies.refresh(family.number, [task_of(record.id)])
+            self._dependencies.refresh([family.number], [task_of(record.id)])
             return Affected(job, 1)
         if family.submission.rerun_of:
             Runs(self._jobs, family).outlast_removal()
         self._jobs.remove_family(family)
-        self._dependencies.refresh(family.number)
+        self._dependencies.refresh([family.number])
         self._answer_early(Affected(job, left))
         for bundle, owner in family.submission.uploads.items():
             self._outbox.boundary()

@@ -14,6 +14,7 @@ from tidepool.broker.core.jobs import transitions
 from tidepool.broker.core.jobs.family import Family
 from tidepool.broker.core.jobs.parents import Parent, ParentIndex
 from tidepool.broker.core.jobs.records import Jobs
+from tidepool.broker.core.jobs.task_sets import set_of
 from tidepool.broker.core.outbox import Outbox
 from tidepool.broker.core.schema import Submission
 from tidepool.model.errors import Code, TidepoolError
@@ -43,7 +44,9 @@ class Dependencies:
 
     def require_parents(self, user: UserName, spec: JobSpec) -> None:
         """Only earlier submissions can be named, so only a rerun could close a cycle."""
-        read = set(spec.read_jobs)
+        read, paths = set(spec.read_jobs), defaultdict[JobId | None, list[str]](list)
+        for each in spec.excerpts:
+            paths[each.job].append(each.path)
         for name in spec.parents:
             family, record = self._jobs.owned(user, name)
             if name in read and not record and len(family.tasks) > MAX_GATHERED:
@@ -51,7 +54,7 @@ class Dependencies:
                     Code.TOO_LARGE,
                     f"A job can read an array of at most {MAX_GATHERED:,} jobs, and {name} has more.",
                 )
-            for path in (each.path for each in spec.excerpts if each.job == name and not record):
+            for path in () if record else paths.get(name, ()):
                 if (top := path.partition("/")[0]) not in ("", ".") and "{" not in top:
                     if not top.startswith(f"{name}."):
                         raise TidepoolError(
@@ -63,13 +66,13 @@ class Dependencies:
     def require_no_cycle(self, rerun: Submission, of: Family) -> None:
         """A rerun stands for the jobs that it runs again, so it cannot wait for what waits for those."""
         unseen = [(name, name) for name in rerun.spec.parents]  # each with the parent that leads to it
-        names, numbers, new = set(rerun.spec.parents), set[int](), Family.of(0, rerun) if unseen else None
+        names, numbers, new = set(rerun.spec.parents), set[int](), Family.of(0, rerun)
         while unseen:
             name, first = unseen.pop()
             parent = self._parents.get(name) or Parent(self._jobs, name)
             if parent.has_succeeded():
                 continue
-            if of.number in parent.numbers and not all(map(parent.has_settled, parent.tasks_in(new))):
+            if of.number in parent.numbers and not parent.has_settled_all_of(new):
                 raise TidepoolError(
                     Code.CONFLICT,
                     f"The rerun would wait for ever: it needs {first}, which cannot succeed before the rerun "
@@ -140,7 +143,8 @@ class Dependencies:
             tasks = [task_of(only.id)] if only else parent.tasks_in(family)
             is_link = family.number == parent.numbers[0] or bool(tasks and family.submission.reruns)
             if (only.id == name if only else is_link) or any(
-                map(parent.has_results_of, map(family.job_id, tasks))
+                parent.has_results_of(family.job_id(task))
+                for task in (tasks if only else family.recorded_among(set_of(tasks)))
             ):
                 child = next(iter(self._children[name]))
                 raise TidepoolError(
@@ -148,9 +152,9 @@ class Dependencies:
                     f"{child} still needs {only.id if only else family.number}. Let it end, or cancel it.",
                 )
 
-    def refresh(self, number: int, tasks: Sequence[int] | None = None) -> None:
-        """Those jobs of that submission, or all of them, have gained a rerun or been removed."""
-        for name in self._index.of(number, tasks):
+    def refresh(self, numbers: Sequence[int], tasks: Sequence[int] | None = None) -> None:
+        """Those jobs of those submissions, or all of them, have gained a rerun or been removed."""
+        for name in dict.fromkeys(name for number in numbers for name in self._index.of(number, tasks)):
             self._unwatch(name)
             self._watch(name)
 

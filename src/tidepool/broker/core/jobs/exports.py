@@ -6,7 +6,6 @@ and backed up like them. A `Kept` row refers to it until its time is up, and so 
 """
 
 import heapq
-from itertools import filterfalse
 
 from msgspec.structs import replace
 
@@ -14,6 +13,7 @@ from tidepool.broker.core.accounts.storage import HOUR_COUNTER, Storage
 from tidepool.broker.core.jobs.family import Family
 from tidepool.broker.core.jobs.records import Jobs
 from tidepool.broker.core.jobs.resumes import Resumes
+from tidepool.broker.core.jobs.task_sets import TaskSet, listed, set_of
 from tidepool.broker.core.outbox import Outbox
 from tidepool.broker.core.schema import Kept, LedgerRows, Table
 from tidepool.broker.core.settings import Clock
@@ -79,19 +79,21 @@ class Exports:
             self._resumes.begin(job, None, records)
         return Affected(job, count)
 
-    def to_resume(self, family: Family, only: JobRecord | None) -> list[int]:
+    def to_resume(self, family: Family, only: JobRecord | None) -> TaskSet:
         """Of an array, the jobs that failed or were cancelled. If there are none, those that are not over."""
         if only:
-            return [] if only.state is JobState.SUCCEEDED else [task_of(only.id)]
-        states = _states_to_resume(family)
-        others = {task for task in family.records if family.state_of(task) not in states}
-        tasks = family.tasks if family.submission.rest in states else sorted(family.records)
-        return list(filterfalse(others.__contains__, tasks))
+            return 0 if only.state is JobState.SUCCEEDED else 1 << task_of(only.id)
+        return family.tasks_in(_states_to_resume(family))
 
-    def origins(self, subject: JobId, key: str | None, family: Family, tasks: list[int]) -> dict[int, Origin]:
+    def can_resume(self, family: Family, task: int) -> bool:
+        """Once its checkpoint has come to the vault."""
+        record = self._jobs.record(family, task)
+        return bool(record and (record.export or self._origin(family, record)))
+
+    def origins(self, subject: JobId, key: str | None, family: Family, tasks: TaskSet) -> dict[int, Origin]:
         """What those tasks resume from. It refuses while one is on its way, or if saved work is lost."""
-        with_a_past = set(_tasks_with_a_past(family, None)).intersection(tasks)
-        records = list(filter(None, (self._jobs.record(family, task) for task in sorted(with_a_past))))
+        with_a_past = listed(tasks & set_of(_tasks_with_a_past(family, None)))
+        records = list(filter(None, (self._jobs.record(family, task) for task in with_a_past)))
         if (least := self._resumes.least(subject, key)) is None:
             self._resumes.begin(subject, key, records)
         origins, why = {}, "No checkpoint is kept."

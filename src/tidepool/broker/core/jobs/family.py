@@ -1,11 +1,12 @@
 """The jobs of one submission. Those that nothing has happened to have no record: they are "the rest"."""
 
 import bisect
-from collections.abc import Iterable, Sequence
+from collections.abc import Container, Sequence
 
 from msgspec import Struct, field
 
 from tidepool.broker.core.jobs.tally import Tally
+from tidepool.broker.core.jobs.task_sets import TaskSet, from_bitmap, listed, set_of
 from tidepool.broker.core.placement.directory import Demand
 from tidepool.broker.core.schema import Submission, Table
 from tidepool.model.ids import Digest, JobId, UserName
@@ -19,6 +20,7 @@ REST = MAX_ARRAY  # in the queue, the rest stand behind the tasks that have had 
 _RANK = 1 << 100  # beyond every place of one priority
 _PLACED = (JobState.QUEUED, JobState.RUNNING, JobState.RESTORING, JobState.FINISHING)
 _ONE_TASK = range(1)
+_FEW_TASKS = 1_000  # are quicker to go through than their array's bitmap
 
 
 def queue_place(number: int, task: int, priority: int) -> int:
@@ -31,13 +33,6 @@ def split_place(place: int) -> tuple[int, int]:
 
 def priority_at(place: int) -> int:
     return -(place // _RANK)
-
-
-def to_bitmap(tasks: Iterable[int], size: int) -> bytes:
-    bitmap = bytearray((size + 7) // 8)
-    for task in tasks:
-        bitmap[task // 8] |= 1 << task % 8
-    return bytes(bitmap)
 
 
 def raised(
@@ -188,6 +183,23 @@ class Family(Struct, eq=False, gc=False):
             self.cursor += 1
         return self.tasks[self.cursor]
 
+    @property
+    def task_set(self) -> TaskSet:
+        only = self.submission.only
+        return from_bitmap(only) if only and len(self.tasks) > _FEW_TASKS else set_of(self.tasks)
+
+    def tasks_in(self, states: Container[JobState | None]) -> TaskSet:
+        """None stands for those that were removed."""
+        found = [each in states for each in (*self.counts, *[None] * bool(self.removed))]
+        if all(found) or not any(found):
+            return self.task_set if any(found) else 0
+        has_rest = self.submission.rest in states
+        unlike_rest = (task for task, x in self.records.items() if ((x and x.state) in states) != has_rest)
+        return (self.task_set if has_rest else 0) ^ set_of(unlike_rest)
+
+    def recorded_among(self, tasks: TaskSet) -> Sequence[int]:
+        return listed(tasks & set_of(self.records))
+
     def state_of(self, task: int) -> JobState | None:
         if task not in self.records:
             return self.submission.rest
@@ -197,6 +209,5 @@ class Family(Struct, eq=False, gc=False):
 
 def _tasks_of(submission: Submission) -> Sequence[int]:
     if submission.only is not None:
-        used = ((index, byte) for index, byte in enumerate(submission.only) if byte)
-        return [index * 8 + bit for index, byte in used for bit in range(8) if byte >> bit & 1]
+        return listed(from_bitmap(submission.only))
     return range(submission.spec.array) if submission.spec.array else _ONE_TASK

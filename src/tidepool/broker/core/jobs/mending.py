@@ -1,6 +1,8 @@
 """Which inputs and limits a rerun has: those of each task's latest run, whichever of its ids is given."""
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Container, Iterable
+from functools import reduce
+from operator import or_
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -8,17 +10,21 @@ from msgspec.structs import replace
 from tidepool.broker.core.jobs.family import Family
 from tidepool.broker.core.jobs.parents import UNSUCCESSFUL
 from tidepool.broker.core.jobs.records import Jobs
+from tidepool.broker.core.jobs.task_sets import TaskSet, set_of
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import submission_of
 from tidepool.model.job import JobState
 from tidepool.model.limits import MAX_EXCERPTS
 from tidepool.model.spec import VM, Excerpt, JobSpec
 
+_OPEN = (None, *UNSUCCESSFUL)  # a later run of such a task stands for it
+
 
 class Failing(NamedTuple):
-    tasks: list[int]
+    tasks: TaskSet
     last: Family  # whose inputs they have
-    listed_in: Family  # where all who wait for these tasks will look for their rerun
+    listed_in: Family  # where all who wait for the submission that was named will look for their rerun
+    sources: list[Family]  # their latest runs, for which others may wait
 
 
 class Runs:
@@ -28,37 +34,36 @@ class Runs:
         self._jobs, self._asked, first = jobs, asked, asked
         while earlier := _earlier(jobs, first):
             first = earlier
-        known = {each.number: each for start in (first, asked) for each in _with_reruns(jobs, start)}
+        known = {each.number: each for start in (first, asked) for each in jobs.with_reruns(start)}
         self._all = [known[number] for number in sorted(known)]
 
-    def still_failing(self, tasks: list[int], given: Iterable[Excerpt]) -> Failing:
+    def still_failing(self, tasks: TaskSet, given: Iterable[Excerpt]) -> Failing:
         """Those whose latest run has failed, or if there are none, was cancelled."""
         latest = self._latest(tasks)
-        states = {task: run.state_of(task) or JobState.FAILED for task, run in latest.items()}
-        wanted = JobState.FAILED if JobState.FAILED in states.values() else JobState.CANCELLED
-        if not (failing := {task: run for task, run in latest.items() if states[task] is wanted}):
-            task = tasks[-1]
-            now = f"{self._asked.job_id(task)} is now {latest[task].job_id(task)}, which is {states[task]}"
-            how = " with other inputs" * (_inputs(latest[task]) != _inputs(self._asked))
+        failing = _those_in(latest, (None, JobState.FAILED)) or _those_in(latest, (JobState.CANCELLED,))
+        if not failing:
+            task = tasks.bit_length() - 1
+            run = next(run for run, own in latest.items() if own >> task & 1)
+            now = f"{self._asked.job_id(task)} is now {run.job_id(task)}, which is {run.state_of(task)}"
+            how = " with other inputs" * (_inputs(run) != _inputs(self._asked))
             raise TidepoolError(Code.CONFLICT, f"What failed has been rerun{how}: {now}.")
-        self._require_known_inputs(failing.values(), given)
-        sources = {run.number: run for run in failing.values()}
-        last = sources[max(sources)]
-        if any(_inputs(each) != _inputs(last) for each in sources.values()):
+        self._require_known_inputs(failing, given)
+        last, tasks = max(failing, key=lambda run: run.number), reduce(or_, failing.values())
+        if any(_inputs(each) != _inputs(last) for each in failing):
             raise TidepoolError(
                 Code.CONFLICT,
                 f"The failed jobs of {self._asked.number} last ran with different inputs, so they cannot "
                 f"be one array. Run `tidepool rerun {last.number}` first, and then this again.",
             )
-        below = {each.number for each in _with_reruns(self._jobs, self._asked)}
-        is_link = last.number in below and all(map(last.has, failing))
-        return Failing(list(failing), last, last if is_link else self._asked)
+        below = {each.number for each in self._jobs.with_reruns(self._asked)}
+        is_link = last.number in below and not tasks & ~last.task_set
+        return Failing(tasks, last, last if is_link else self._asked, list(failing))
 
-    def require_unmended(self, tasks: list[int]) -> None:
+    def require_unmended(self, tasks: TaskSet) -> None:
         """A checkpoint holds the inputs of the run that made it."""
         latest = self._latest(tasks)
-        self._require_known_inputs(latest.values(), ())
-        for run in {each.number: each for each in latest.values()}.values():
+        self._require_known_inputs(latest, ())
+        for run in latest:
             if _inputs(run) != _inputs(self._asked):
                 raise TidepoolError(
                     Code.CONFLICT,
@@ -66,22 +71,33 @@ class Runs:
                     f"mended. Resume that: `tidepool rerun {run.number} --resume`.",
                 )
 
-    def unfinished(self, tasks: list[int]) -> list[int]:
-        latest = self._latest(tasks)
-        return [task for task in tasks if latest[task].state_of(task) is not JobState.SUCCEEDED]
+    def unfinished(self, tasks: TaskSet) -> TaskSet:
+        return tasks & ~reduce(or_, _those_in(self._latest(tasks), (JobState.SUCCEEDED,)).values(), 0)
 
-    def with_latest_limits(self, spec: JobSpec, tasks: list[int]) -> JobSpec:
+    def furthest(self, tasks: TaskSet, can_resume: Callable[[Family, int], bool]) -> dict[Family, TaskSet]:
+        """The runs to resume them from. One that went on from the named run's work, and stopped, has more."""
+        taken = {self._asked: tasks}
+        for run in sorted(self._jobs.with_reruns(self._asked, _has_resumed), key=lambda each: each.number)[
+            1:
+        ]:
+            stopped = (task for task in {*run.records, *run.submission.origins} if can_resume(run, task))
+            taken[run] = tasks & run.tasks_in(UNSUCCESSFUL) & set_of(stopped)
+        return _last_of_each(taken)
+
+    def with_latest_limits(self, spec: JobSpec, tasks: TaskSet) -> JobSpec:
         """The largest, if they differ, as an array has one spec."""
         latest = self._latest(tasks)
-        runs = {run.number: run for run in latest.values()}.values()
-        known = (self._jobs.record(run, task) for task, run in latest.items() if task in run.records)
-        limited = [run.first_limits for run in runs] + [(x.needs, x.time_limit) for x in known if x]
-        specs, times = [needs for needs, _ in limited], [time_limit or 0 for _, time_limit in limited]
-        asked = [run.submission.spec for run in runs]
+        limited = [run.first_limits for run in latest]
+        for run, own in latest.items():
+            known = (self._jobs.record(run, task) for task in run.recorded_among(own))
+            limited += [(each.needs, each.time_limit) for each in known if each]
+        sizes, times = [needs for needs, _ in limited], [time_limit or 0 for _, time_limit in limited]
+        fixed = [run.submission.spec.needs for run in latest] if spec.runtime == VM else sizes
         return replace(
             spec,
-            memory=max(each.memory for each in (asked if spec.runtime == VM else specs)),
-            disk=max(each.disk for each in specs),
+            memory=max(each.memory for each in fixed),
+            cores=max(each.cores for each in fixed),
+            disk=max(each.disk for each in sizes),
             time_limit=max(times) if all(times) else None,
         )
 
@@ -99,14 +115,14 @@ class Runs:
                 if (new := replace(old, reruns=reruns, removed_mend=mend, removed_inputs=inputs)) != old:
                     self._jobs.relink(run, new)
 
-    def _latest(self, tasks: list[int]) -> dict[int, Family]:
+    def _latest(self, tasks: TaskSet) -> dict[Family, TaskSet]:
         """A run that has not failed settles its task."""
-        latest = dict.fromkeys(tasks, self._asked)
+        taken, unsettled = {self._asked: tasks}, tasks & self._asked.tasks_in(_OPEN)
         for run in self._all:
-            for task in filter(latest.__contains__, run.tasks) if run.number > self._asked.number else ():
-                if latest[task].state_of(task) in (None, *UNSUCCESSFUL):
-                    latest[task] = run
-        return latest
+            if run.number > self._asked.number and (own := unsettled & run.task_set):
+                taken[run] = own
+                unsettled ^= own & ~run.tasks_in(_OPEN)
+        return _last_of_each(taken)
 
     def _require_known_inputs(self, latest: Iterable[Family], given: Iterable[Excerpt]) -> None:
         oldest, names = min(run.number for run in latest), {each.lands_as for each in given}
@@ -124,13 +140,21 @@ def _earlier(jobs: Jobs, family: Family) -> Family | None:
     return jobs.family(int(submission_of(name))) if name else None
 
 
-def _with_reruns(jobs: Jobs, family: Family) -> Iterator[Family]:
-    yield family
-    numbers = list(family.submission.reruns)
-    for number in numbers:
-        if rerun := jobs.family(number):
-            numbers += rerun.submission.reruns
-            yield rerun
+def _last_of_each(taken: dict[Family, TaskSet]) -> dict[Family, TaskSet]:
+    """Leaves each task to the last of the runs that have it."""
+    last, later = {}, 0
+    for run, tasks in reversed(taken.items()):
+        if own := tasks & ~later:
+            last[run], later = own, later | own
+    return dict(reversed(last.items()))
+
+
+def _those_in(runs: dict[Family, TaskSet], states: Container[JobState | None]) -> dict[Family, TaskSet]:
+    return {run: those for run, tasks in runs.items() if (those := tasks & run.tasks_in(states))}
+
+
+def _has_resumed(run: Family) -> bool:
+    return bool(run.submission.origins) or run.submission.resumes_nothing
 
 
 def _inputs(family: Family) -> object:

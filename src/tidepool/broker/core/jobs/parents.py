@@ -8,15 +8,27 @@ from bisect import bisect_left
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from functools import cached_property
+from typing import NamedTuple
 
 from tidepool.broker.core.jobs.family import Family
 from tidepool.broker.core.jobs.records import Jobs
+from tidepool.broker.core.jobs.task_sets import TaskSet, listed, lowest
 from tidepool.model.ids import JobId, submission_of, task_of
-from tidepool.model.job import JobState
+from tidepool.model.job import FINAL_STATES, JobState
 from tidepool.model.parents import JobResults, summed
 from tidepool.model.spec import Bundle
 
 UNSUCCESSFUL = (JobState.FAILED, JobState.CANCELLED)
+_UNFINISHED = frozenset(JobState) - FINAL_STATES
+_LARGE_RERUN = 1_000
+
+
+class _Standing(NamedTuple):
+    """An array's tasks, by the states of the runs that decide them."""
+
+    succeeded: TaskSet
+    unfinished: TaskSet
+    failed: TaskSet
 
 
 class Parent:
@@ -29,48 +41,56 @@ class Parent:
         self._has_tasks = first.is_array if first else "." in name
         self.is_array = self._has_tasks and "." not in name
         self.tasks: Sequence[int] = first.tasks if first and self.is_array else [task_of(name)]
+        self._first = first
         self._reruns: defaultdict[int, list[int]] = defaultdict(list)  # by task
-        for number in self.numbers:
-            family = jobs.family(number)
-            for rerun in family.submission.reruns if family else ():
-                if shared := self.tasks_in(jobs.family(rerun)):
-                    self.numbers.append(rerun)
-                for task in shared:
-                    self._reruns[task].append(rerun)
-        self._succeeded = 0  # so many of its first tasks, at least
+        self._large_reruns: list[int] = []  # which are asked, since to list their tasks would take too long
+        self._runs = jobs.with_reruns(first, self.shares_tasks_with) if first else []
+        self._runs[1:] = sorted(self._runs[1:], key=lambda run: run.number)
+        for run in self._runs[1:]:
+            self.numbers.append(run.number)
+            if self.is_array and len(run.tasks) > _LARGE_RERUN:
+                self._large_reruns.append(run.number)
+            else:
+                for task in self.tasks_in(run):
+                    self._reruns[task].append(run.number)
+        self._pending: TaskSet = 1  # have yet to succeed. A single job counts as task 0.
         self.failed: JobId | None = None if first else name  # one run that has no rerun
-        if first and first.counts == {JobState.SUCCEEDED: len(first.tasks)}:
-            self._succeeded = len(self.tasks)
-        elif first and (first.removed or not first.counts.keys().isdisjoint(UNSUCCESSFUL)):
+        if self.is_array:
+            self._survey()
+        else:
             self.note_ends(self.tasks)
 
     def note_ends(self, tasks: Sequence[int]) -> None:
-        for task in tasks:
-            if self.failed:
-                return
-            if self.includes(task) and (run := self._decider(task)) and run[1] in UNSUCCESSFUL:
+        if self.failed:
+            return
+        if len(tasks) > 1:
+            self._survey()
+        elif self.includes(task := tasks[0]):
+            run = self._decider(task)
+            if run is None or run[1] is JobState.SUCCEEDED:
+                self._pending &= ~(1 << task * self.is_array)
+            elif run[1] in UNSUCCESSFUL:
                 self.failed = run[0]
 
-    def tasks_in(self, run: Family | None) -> Sequence[int]:
-        """Of its submission, or of a rerun of that."""
-        if run is None:
-            return ()
-        return run.tasks if self.is_array else list(filter(run.has, self.tasks))
+    def shares_tasks_with(self, run: Family) -> bool:
+        """Its submission, or a rerun of that. One rerun can stand for the tasks of several runs."""
+        return bool(self._task_set & run.task_set) if self.is_array else run.has(self.tasks[0])
 
-    def has_settled(self, task: int) -> bool:
-        """So that no later run can stand for it."""
-        return (run := self._decider(task)) is not None and run[1] is JobState.SUCCEEDED
+    def tasks_in(self, run: Family) -> Sequence[int]:
+        return listed(self._task_set & run.task_set) if self.is_array else list(filter(run.has, self.tasks))
+
+    def has_settled_all_of(self, run: Family) -> bool:
+        """So that it cannot stand for any."""
+        if self.is_array:
+            return not run.task_set & self._task_set & ~self._standing().succeeded
+        decider = self._decider(self.tasks[0])
+        return not run.has(self.tasks[0]) or (decider is not None and decider[1] is JobState.SUCCEEDED)
 
     def includes(self, task: int) -> bool:
-        return self.is_array or task == self.tasks[0]
+        return self._first.has(task) if self._first and self.is_array else task == self.tasks[0]
 
     def has_succeeded(self) -> bool:
-        while not self.failed and self._succeeded < len(self.tasks):
-            run = self._decider(self.tasks[self._succeeded])
-            if run and run[1] is not JobState.SUCCEEDED:
-                return False
-            self._succeeded += 1
-        return not self.failed
+        return not (self.failed or self._pending)
 
     def has_results_of(self, job: JobId) -> bool:
         return self.includes(task_of(job)) and self._decider(task_of(job)) == (job, JobState.SUCCEEDED)
@@ -89,10 +109,29 @@ class Parent:
     def gathered(self) -> Bundle:
         return summed(list(self.results()))
 
+    @cached_property
+    def _task_set(self) -> TaskSet:
+        return self._first.task_set if self._first else 0
+
+    def _survey(self) -> None:
+        _, self._pending, failed = self._standing()
+        if failed and (run := self._decider(lowest(failed))):
+            self.failed = run[0]
+
+    def _standing(self) -> _Standing:
+        succeeded = unfinished = failed = 0
+        for run in self._runs:
+            undecided = self._task_set & ~(succeeded | unfinished)
+            succeeded |= undecided & run.tasks_in((JobState.SUCCEEDED,))
+            unfinished |= undecided & run.tasks_in(_UNFINISHED)
+            failed |= undecided & run.tasks_in(UNSUCCESSFUL)
+        return _Standing(succeeded, unfinished, failed & ~(succeeded | unfinished))
+
     def _decider(self, task: int) -> tuple[JobId, JobState] | None:
         """Or else its last run. None if all were removed, so that it no longer counts."""
         run = None
-        for number in (self.numbers[0], *sorted(self._reruns.get(task, ()))):
+        large = (number for number in self._large_reruns if self._jobs.numbered(number).has(task))
+        for number in (self.numbers[0], *sorted((*self._reruns.get(task, ()), *large))):
             if state := self._jobs.state_of(number, task):
                 run = f"{number}.{task}" if self._has_tasks else str(number), state
                 if state not in UNSUCCESSFUL:
@@ -122,10 +161,11 @@ class ParentIndex:
                 del self._names[number]
 
     def of(self, number: int, tasks: Sequence[int] | None = None) -> list[JobId]:
-        """With None, of all its tasks."""
+        """With None, of all its tasks. So too with more than it has parents, which is quicker."""
         if not (by_task := self._names.get(number)):
             return []
-        keys = by_task if tasks is None else filter(by_task.__contains__, (None, *tasks))
+        is_all = tasks is None or len(tasks) > len(by_task)
+        keys = by_task if is_all else filter(by_task.__contains__, (None, *(tasks or ())))
         return [name for key in keys for name in by_task[key]]
 
 

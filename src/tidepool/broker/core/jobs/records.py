@@ -115,6 +115,17 @@ class Jobs:
     def family(self, number: int) -> Family | None:
         return self._family(str(number))
 
+    def with_reruns(
+        self, family: Family, counts: Callable[[Family], object] = lambda run: True
+    ) -> list[Family]:
+        """It, its reruns that count, theirs, and so on."""
+        runs, seen = [family], {family.number}
+        for run in runs:
+            new = [number for number in run.submission.reruns if number not in seen]
+            seen.update(new)
+            runs += filter(counts, filter(None, map(self.family, new)))
+        return runs
+
     def state_of(self, number: int, task: int) -> JobState | None:
         """None if it was removed. It opens no volume."""
         family = self.families.get(str(number))
@@ -202,13 +213,14 @@ class Jobs:
         self.on_change(family, ())
         return family
 
-    def add_rerun(self, submission: Submission, of: Family) -> Family:
-        """One write also lists it in the submission that it runs again."""
-        if not of.is_array:
-            self._unpack(of, 0)
+    def add_rerun(self, submission: Submission, of: Sequence[Family]) -> Family:
+        """Lists it in the submissions that it runs again. One write has it and the first of those."""
+        if not of[0].is_array:
+            self._unpack(of[0], 0)
         self._outbox.cut()
         family = self.add(submission)
-        self.amend(of, replace(of.submission, reruns=(*of.submission.reruns, family.number)))
+        for run in of:
+            self.relink(run, replace(run.submission, reruns=(*run.submission.reruns, family.number)))
         return family
 
     def relink(self, family: Family, submission: Submission) -> None:

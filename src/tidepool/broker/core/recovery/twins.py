@@ -10,7 +10,8 @@ from blake3 import blake3
 from msgspec.structs import replace
 
 from tidepool.broker.core.jobs import transitions
-from tidepool.broker.core.jobs.family import Family, to_bitmap
+from tidepool.broker.core.jobs.family import Family
+from tidepool.broker.core.jobs.task_sets import set_of, to_bitmap
 from tidepool.broker.core.schema import Submission, Table
 from tidepool.model.ids import JobId
 from tidepool.model.job import FINAL_STATES, Head, JobRecord, JobState, Stream
@@ -60,7 +61,7 @@ def rows_of_twin(
 ) -> Iterator[dict[str, bytes | None]]:
     """It is over, and stands for no other job. Its own row comes last. `keep` gives it a checkpoint."""
     spec = submission.spec
-    only = to_bitmap(records, spec.array) if spec.array else None
+    only = to_bitmap(set_of(records), spec.array) if spec.array else None
     origins = {task: origin for task, origin in submission.origins.items() if task in records}
     twin = replace(submission, key=None, only=only, origins=origins, rerun_of=None, reruns=(), sweep=None)
     family = Family.of(number, replace(twin, is_waiting=False, held_for=None))
