@@ -129,7 +129,7 @@ Independent testers left 345 scripts, each of which shows one bug of an earlier 
 
 So **323 are right.** Each ran on one commit only. The other 14 are outdated, and ran only as the copies below.
 
-Seven show a limit in [the guarantees](../docs/guarantees.md#what-is-not-promised), or a [known issue](../docs/known-issues.md):
+Seven show a limit in [the guarantees](../docs/guarantees.md#what-is-not-promised), or a [known issue](../README.md#known-issues):
 
 | Script | Shows |
 |---|---|

@@ -1,6 +1,6 @@
 # 102: a request that waited in a paused follower was carried out when it woke
 
-State: fixed, except for plain HTTP behind a proxy that ends TLS. What is left is [not promised](../../docs/guarantees.md#what-is-not-promised).
+State: fixed, except for plain HTTP behind a proxy that ends TLS. What is left is a [known issue](../../README.md#known-issues).
 
 Found by independent testing of the clients.
 

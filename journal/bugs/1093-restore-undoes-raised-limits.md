@@ -1,6 +1,6 @@
 # 1093: a restore undid `release --time-limit`, and the job failed on its old limit
 
-State: fixed, where a controller's list or a salvaged ledger has the limits. What is left is [not promised](../../docs/guarantees.md#what-is-not-promised).
+State: fixed, where a controller's list or a salvaged ledger has the limits. What is left is a [known issue](../../README.md#known-issues).
 
 **Found by** independent testing of backups. A job with 12 s was released with an hour, and saved after 15 s more. After the restore it failed at once.
 

@@ -1,6 +1,6 @@
 # 1120: a restore lost the checkpoint of a job that had stopped since the backup, or gave an older one
 
-State: fixed, except without `--salvage`. What is left is [not promised](../../docs/guarantees.md#what-is-not-promised).
+State: fixed, except without `--salvage`. What is left is a [known issue](../../README.md#known-issues).
 
 **Found by** independent testing of backups. A job saved, was backed up, saved again and was cancelled. After `restore --salvage`,
 `fetch --checkpoint` said that every copy was gone. If the backup had an earlier export, it fetched that one as the latest.

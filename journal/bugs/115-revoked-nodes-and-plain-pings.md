@@ -1,6 +1,6 @@
 # 115: a revoked node was still told where the servers are, and pings go without TLS
 
-State: fixed as far as it can be. What is left is [not promised](../../docs/guarantees.md#what-is-not-promised).
+State: fixed as far as it can be. What is left is a [known issue](../../README.md#known-issues).
 
 Admitted in the journal.
 

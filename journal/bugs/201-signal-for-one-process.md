@@ -1,6 +1,6 @@
 # 201: a killed worker, or a slow shutdown, passed for the job's own end
 
-State: a limit for an agent without rights, as in a local pool that is not root's. What is left is [not promised](../../docs/guarantees.md#what-is-not-promised).
+State: a limit for an agent without rights, as in a local pool that is not root's. What is left is a [known issue](../../README.md#known-issues).
 
 **Found by** independent testing of the runtime. `worker | tee log` succeeded after 3 of 40 steps when the worker was killed, and so did a program that
 exits with 0 on SIGTERM when a shutdown reached it 0.3 s before the rest. The drill had been changed to send only what the design caught.

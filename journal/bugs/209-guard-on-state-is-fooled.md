@@ -1,6 +1,6 @@
 # 209: the guard against a safe point without state was fooled
 
-State: a limit. The last section is the latest. What is left is [not promised](../../docs/guarantees.md#what-is-not-promised).
+State: a limit. The last section is the latest. What is left is a [known issue](../../README.md#known-issues).
 
 **Found by** independent testing with programs from the field. A job saved `run/model.txt` in the background and appended to `run/metrics.csv`. Its plain safe points were taken without the model, and its output was doubled. Exit 85 passed the guard altogether.
 

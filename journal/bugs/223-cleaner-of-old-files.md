@@ -1,6 +1,6 @@
 # 223: a cleaner of `/dev/shm` took a job's old inputs unseen
 
-State: a limit for a deletion by the exact path. What is left is [not promised](../../docs/guarantees.md#what-is-not-promised).
+State: a limit for a deletion by the exact path. What is left is a [known issue](../../README.md#known-issues).
 
 **Found by.** Independent testing of copies. `find -mtime +1 -delete` took half of a job's samples, and it succeeded with a sum of 15 for
 55.

@@ -1,6 +1,6 @@
 # 224: cached software was checked by its content alone
 
-State: a limit for a job's own files while they change. What is left is [not promised](../../docs/guarantees.md#what-is-not-promised).
+State: a limit for a job's own files while they change. What is left is a [known issue](../../README.md#known-issues).
 
 **Found by.** Independent testing of copies. A program lost its execute bits in a host's cache, and the next job silently ran the host's own
 of that name.

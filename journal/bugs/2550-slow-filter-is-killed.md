@@ -1,6 +1,6 @@
 # 2550: a slow filter is killed, and its job succeeds
 
-State: fixed, since [a job succeeds only if none of its processes had to be killed](../all-processes-end.md), but for a worker that detaches as a daemon does. What is left is [not promised](../../docs/guarantees.md#what-is-not-promised). The rest of this entry is from before that.
+State: fixed, since [a job succeeds only if none of its processes had to be killed](../all-processes-end.md), but for a worker that detaches as a daemon does. What is left is a [known issue](../../README.md#known-issues). The rest of this entry is from before that.
 
 **Found by** independent testing of the fix of [216](216-leftovers-at-the-end.md), on a real pool. In `seq 100 > >(report)`, the filter read everything and then needed 40 s. The job succeeded with no output.
 Only `history` named the process that was killed. 0.4.0 gave a filter 10 minutes.

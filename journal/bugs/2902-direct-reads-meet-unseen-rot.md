@@ -1,6 +1,6 @@
 # 2902: a job that read its data with `O_DIRECT` met rot that no check saw
 
-State: fixed, but for bytes that are wrong only once. What is left is [not promised](../../docs/guarantees.md#what-is-not-promised).
+State: fixed, but for bytes that are wrong only once. What is left is a [known issue](../../README.md#known-issues).
 
 **Seen** on a host whose folder was on a loop device. Six bytes of a cached 50 MB file were changed in the image. `dd iflag=direct | sha256sum` printed a wrong hash, and the job succeeded.
 

@@ -1,6 +1,6 @@
 # 2931: a snapshot's pause can use up a program's own timeout
 
-State: partly fixed. A wait in the kernel is spared. A timer, or a timeout that a program checks by its clock, can still fail a sound job or change its answer. What is left is [not promised](../../docs/guarantees.md#what-is-not-promised).
+State: partly fixed. A wait in the kernel is spared. A timer, or a timeout that a program checks by its clock, can still fail a sound job or change its answer. What is left is a [known issue](../../README.md#known-issues).
 
 **Found by** [a test of Open MPI](../tests-that-failed-by-chance.md) under constant dumps, twice. `mpirun` said that a rank had not finalized, and exited with 1. On a real pool, independent testing saw a job succeed with 2 tasks of 200 timed out.
 

@@ -1,6 +1,6 @@
 # 313: acknowledged data could rest on one disk
 
-State: fixed, except for files while only one broker runs. What is left is [not promised](../../docs/guarantees.md#what-is-not-promised).
+State: fixed, except for files while only one broker runs. What is left is a [known issue](../../README.md#known-issues).
 
 **Found by** the journal (looking-after.md, ledger.md). It had three parts.
 

@@ -1,6 +1,6 @@
 # 315: some rollbacks go unnoticed, and an override can make two pools
 
-State: fixed as far as it can be. The rest is [not promised](../../docs/guarantees.md#what-is-not-promised).
+State: fixed as far as it can be. The rest is a [known issue](../../README.md#known-issues).
 
 **Found by** the manual's own list of what is not promised.
 

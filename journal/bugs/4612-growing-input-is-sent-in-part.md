@@ -1,6 +1,6 @@
 # 4612: `submit` still sent part of a growing input
 
-State: partly fixed. Found by independent testing of known bugs (2102). What is left is [not promised](../../docs/guarantees.md#what-is-not-promised).
+State: partly fixed. Found by independent testing of known bugs (2102). What is left is a [known issue](../../README.md#known-issues).
 
 **Seen.** A job succeeded on one line of four, both with a writer that kept its file open and wrote every 6 s, and with a loop of `>>` every 3 s.
 

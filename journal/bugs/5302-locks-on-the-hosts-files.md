@@ -1,6 +1,6 @@
 # 5302: jobs share locks on the host's own files
 
-State: a limit. What is left is [not promised](../../docs/guarantees.md#what-is-not-promised).
+State: a limit. What is left is a [known issue](../../README.md#known-issues).
 
 **Found by.** Looking for the kin of bug 4304.
 

@@ -1,6 +1,6 @@
 # 5520: after a restore, a job that had ended went on from an outlived copy
 
-State: fixed, unless a controller was lost too, and no host remembers the end. What is left is [not promised](../../docs/guarantees.md#what-is-not-promised).
+State: fixed, unless a controller was lost too, and no host remembers the end. What is left is a [known issue](../../README.md#known-issues).
 
 **Found by** independent testing of restores and merges. A job had succeeded at checkpoint 10. A desktop came back with checkpoint 3, and 211 of 300 committed lines were replaced.
 

@@ -1,6 +1,6 @@
 # 701: after a power cut and a restore, holders did not give back their latest saves
 
-State: a limit, if no old ledger can be read. What is left is [not promised](../../docs/guarantees.md#what-is-not-promised).
+State: a limit, if no old ledger can be read. What is left is a [known issue](../../README.md#known-issues).
 
 **Found by.** Independent testing of backups. Five jobs of five were held as having no copy, with both holders present and sound. In a
 larger run some silently went on from older states.

@@ -1,6 +1,6 @@
 # 706: a restore undid a revocation that no controller heard of
 
-State: a limit, if no old ledger can be read. What is left is [not promised](../../docs/guarantees.md#what-is-not-promised).
+State: a limit, if no old ledger can be read. What is left is a [known issue](../../README.md#known-issues).
 
 Found by independent testing of the operator's tools.
 

@@ -1,6 +1,6 @@
 # 8405: a job that stopped before the backup loses its checkpoint in a restore
 
-State: a limit, without `--salvage`. What is left is [not promised](../../docs/guarantees.md#what-is-not-promised).
+State: a limit, without `--salvage`. What is left is a [known issue](../../README.md#known-issues).
 
 **Found by** independent testing of backups. A cancelled job's export waited for its owner's quota, and was done after the backup. `verify` called the backup whole.
 

@@ -1,6 +1,6 @@
 # 853: putting the newest disk back lost committed output
 
-State: fixed, but for the limit below. What is left is [not promised](../../docs/guarantees.md#what-is-not-promised).
+State: fixed, but for the limit below. What is left is a [known issue](../../README.md#known-issues).
 
 **Found by** `drills.procedures halt-and-put-back --seed 2`.
 

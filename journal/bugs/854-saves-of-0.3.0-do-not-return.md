@@ -1,6 +1,6 @@
 # 854: the manual promised that saves made by 0.3.0 come back after a restore
 
-State: fixed with `--salvage`. Without it, see [701](701-power-cut-before-a-restore.md). What is left is [not promised](../../docs/guarantees.md#what-is-not-promised).
+State: fixed with `--salvage`. Without it, see [701](701-power-cut-before-a-restore.md). What is left is a [known issue](../../README.md#known-issues).
 
 **Found by** `drills.procedures restore-0.3.0`: the three jobs that had saved since the backup were held, because every copy of the backed-up checkpoint was gone.
 

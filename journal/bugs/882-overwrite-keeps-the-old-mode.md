@@ -1,6 +1,6 @@
 # 882: `fetch --overwrite` kept the mode of a file with the same content
 
-State: a limit for some links that a glob matches. What is left is [not promised](../../docs/guarantees.md#what-is-not-promised).
+State: a limit for some links that a glob matches. What is left is a [known issue](../../README.md#known-issues).
 
 **Found by** independent testing of the clients, and shown on a local pool. A script that the job had made executable stayed at 644. A file with other content did get the new mode.
 
