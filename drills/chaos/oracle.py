@@ -25,7 +25,7 @@ from tidepool.model.fleet import HostState
 from tidepool.model.host_messages import News, Prepare, TurnAway, Welcome
 from tidepool.model.ids import JobId, submission_of
 from tidepool.model.job import FINAL_STATES, Cause, Checkpoint, JobRecord, JobState, Outcome, Placement
-from tidepool.model.line import LENT_EPOCHS, as_if_saved
+from tidepool.model.line import LENT_EPOCHS, as_if_saved, left_out
 from tidepool.model.platforms import Platform
 from tidepool.model.reasons import Reason
 from tidepool.model.site_messages import Assign, Directory, JobNews, ToCampus
@@ -414,6 +414,9 @@ class Oracle:
                 self._world.note("the ledger took in a trial that it had not started")
         for placement, draft in _drafts(new).items():
             self._check_draft(old, new, placement, draft)
+        for skipped in set(new.drafts) - {*old.drafts, *_drafts(new).values()}:
+            (placement,) = (each for each in _line(new) if each.epoch == skipped.epoch)
+            self._check_draft(old, new, placement, skipped)
         if new.checkpoint:
             self._named[job, new.checkpoint].update(new.holders)
             self._surplus -= {(name, (job, new.checkpoint)) for name in new.holders}
@@ -466,9 +469,7 @@ class Oracle:
             self._world.note(f"a line was adopted at {'its own capture' if run is runner else 'its origin'}")
             if len(old.trials) > 1:
                 self._world.note("a line of several trials was adopted")
-        in_turn = (
-            checkpoint == _drafts(old).get(maker) or checkpoint.number == self._last_answered(old, maker) + 1
-        )
+        in_turn = checkpoint in old.drafts or checkpoint.number == self._last_answered(old, maker) + 1
         require(in_turn, "P2", f"{job} skipped")
         later = checkpoint.number > (old.checkpoint.number if old.checkpoint else 0)
         require(later, "P2", f"{job} went back to an older checkpoint")
@@ -546,13 +547,15 @@ class Oracle:
         origin = self.runs[placement.ticket].origin
         if origin != record.checkpoint:
             makers = [each for each, draft in _drafts(record).items() if draft == origin]
+            makers += [each for each in left_out(record) if origin and each.epoch == origin.epoch]
             require(makers, "P2", f"{record.id} resumes from {origin}, which is not saved")
             if makers[0] != record.runner:
                 self._require_descent(record, makers[0])
 
     def _last_answered(self, record: JobRecord, placement: Placement) -> int:
         """The number of its origin, or of its latest capture that was saved or named as a draft."""
-        known = (record.checkpoint, self.runs[placement.ticket].origin, _drafts(record).get(placement))
+        own = (each for each in record.drafts if each.epoch == placement.epoch)
+        known = (record.checkpoint, self.runs[placement.ticket].origin, *own)
         return max((each.number for each in known if each), default=0)
 
     def _check_draft(self, old: JobRecord, new: JobRecord, placement: Placement, draft: Checkpoint) -> None:
@@ -560,9 +563,7 @@ class Oracle:
         job, (run, _) = new.id, self._captures[new.id, draft]
         require(placement.ticket == run.ticket, "P3", f"{job} has a stale instance's draft")
         require(new.checkpoint == old.checkpoint, "P2", f"a draft of {job} outlasted a save")
-        in_turn = (
-            draft == _drafts(old).get(placement) or draft.number == self._last_answered(old, placement) + 1
-        )
+        in_turn = draft in old.drafts or draft.number == self._last_answered(old, placement) + 1
         is_later = draft.number > self._last_answered(old, placement)
         require(in_turn or (is_later and (job, draft) in self._named_ahead), "P2", f"{job} skipped a draft")
         if placement != new.runner and draft not in old.drafts:

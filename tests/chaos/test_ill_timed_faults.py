@@ -41,7 +41,7 @@ def a_move(random):
     ("story", "safeguard", "promise"),
     [
         (a_late_order, "copies.surplus.Surplus.may_yet_shed", "rule 5"),
-        (a_limit, "copies.rescue.left_behind", ill_timed.PROMISE),
+        (a_limit, "copies.origins.left_behind", ill_timed.PROMISE),
         (a_move, "reconcile.running.stops_soon", ill_timed.PROMISE),
     ],
 )

@@ -105,12 +105,12 @@ def test_such_a_draft_is_still_resumed_once_its_own_host_has_a_slot():
     pool.run(40)
     draft, runner = pool.oracle.ahead[job].draft, pool.runner(job)
     (peer,) = (m for m in pool.machines.values() if (job, draft) in m.agent.in_memory and m is not runner)
-    run = pool.controllers["north-site"].core._campuses["north"].state.jobs[job].run
+    save = pool.controllers["north-site"].core._campuses["north"].state.jobs[job].save
     runner.power_off()
     peer.agent.tell(Probed("It takes no jobs, and keeps its draft."))
     pool.barriers.rates[peer.node] = 1e3
     pool.extra_prepare_seconds = 30.0
-    pool.until(lambda: run.is_draft_late)
+    pool.until(lambda: save.forgone)
     for machine in set(pool.machines.values()) - {runner, peer}:
         machine.agent.tell(Lending(False))
     pool.extra_prepare_seconds = 0.0

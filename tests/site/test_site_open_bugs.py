@@ -157,10 +157,7 @@ def test_a_large_first_save_is_not_kept_waiting_for_minutes_by_later_small_ones(
     pool.saved_job(replace(LONG, size=96 * MIB), 120, checkpoint_every=5.0)
 
 
-@pytest.mark.parametrize(
-    "silent_seconds",
-    [0, pytest.param(20, marks=open_bug("bug 9740: a last capture is given up when its host falls silent"))],
-)
+@pytest.mark.parametrize("silent_seconds", [0, 20])
 def test_a_reclaimed_job_repeats_nothing_though_its_last_capture_is_held_up(monkeypatch, silent_seconds):
     pool = Pool(grid("north", 4, 2), imitates_snapshots=True)
     job = pool.saved_job(checkpoint_every=600.0)

@@ -57,7 +57,9 @@ def repeated(pool, job, seconds=400):
 def test_a_job_waits_for_its_rebooting_host_though_its_holders_are_back_first(loses_controller):
     job = with_an_old_save(pool := new_pool())
     others = [machine for machine in pool.machines.values() if machine is not pool.runner(job)]
-    copies, runner = [set(machine.disk.written) for machine in others], reboot_all(pool, job)
+    draft = job, pool.oracle.records[job].draft
+    copies = [{*each.disk.written, *{draft} & set(each.agent.in_memory)} for each in others]
+    runner = reboot_all(pool, job)
     pool.run(30)
     for controller in pool.controllers.values() if loses_controller else ():
         controller.process.kill()

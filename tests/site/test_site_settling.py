@@ -9,7 +9,6 @@ from tests.chaos.scripted import Pool
 from tidepool.model.fleet import CampusPlan, LabPlan
 from tidepool.model.job import Proposal
 from tidepool.model.views import ReleaseRequest
-from tidepool.site.copies.rescue import rescue
 from tidepool.site.copies.save import Capture
 from tidepool.site.reconcile.reconciler import Reconciler
 
@@ -50,7 +49,7 @@ def test_a_delta_whose_base_is_gone_is_not_rescued(is_in_grace):
     job.save.begin_save(Capture(proposal, job.save.safe_at + 100))
     if is_in_grace:
         state.detector.begin_grace()
-    assert rescue(campus.state, campus._reconciler._keeper, job, runner) is is_in_grace
+    assert campus._reconciler._running._rescue.saves_first(job, runner) is is_in_grace
     assert not campus._transfers.of(job)
 
 

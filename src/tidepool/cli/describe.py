@@ -126,7 +126,7 @@ def _draft(view: JobView) -> str | None:
     if view.draft_age_seconds is None:
         return None
     age = format_duration(math.ceil(view.draft_age_seconds))
-    return f"on one peer, {age} old, to spare disks and links. A restore saves it first."
+    return f"on one host, {age} old, to spare disks and links. A restore goes on from it."
 
 
 def _used(view: JobView) -> str:

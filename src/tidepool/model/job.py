@@ -323,6 +323,8 @@ class Trial(Struct, frozen=True, omit_defaults=True):
     drafted_at: float | None = None
     draft_proposal: Proposal | None = None
     skipped: Checkpoint | None = None
+    lost_at: float | None = None
+    earlier: tuple[Placement, ...] = ()  # trials that it descends from, and that a long line has left out
 
 
 class LentEpochs(Struct, frozen=True, array_like=True):
@@ -400,6 +402,12 @@ class JobRecord(Struct, frozen=True, omit_defaults=True):
     lent: LentEpochs | None = None
     # A later capture than `draft`, that no peer has. It has used up its number, and can still be saved.
     skipped: Checkpoint | None = None
+    is_cut_off: bool = False  # its runner was lost with its whole campus, and so may well be at work
+
+    @property
+    def stopped_at(self) -> float | None:
+        """When its runner's work is taken to have stopped. Wall clock."""
+        return None if self.is_cut_off else self.lost_at
 
     @property
     def shared_seconds(self) -> float:

@@ -23,7 +23,7 @@ from tidepool.model.job import (
 
 TRIALS = "trials"  # the feature of a host that understands lines
 SKIPS = "skips"  # and of one that takes `skipped` for an answer to its proposal
-MOST_TRIALS = 6  # keeps a job's record small
+MOST_TRIALS = 6  # in the ledger. It keeps a job's record small, and frees the disk of old drafts.
 FIRST_LENT_EPOCH, LENT_EPOCHS = 1000, 20  # so a job's epochs count up from 1 unless it has run on a lent one
 
 
@@ -116,6 +116,19 @@ def with_trial(record: JobRecord, trial: Trial, draft: Proposal | None, at: floa
     record = with_draft(record, draft.checkpoint, at, replace(draft, base=None))
     ran = seen_by(record, draft.checkpoint.epoch).ran_seconds + draft.ran_seconds
     return with_trials(record, (*record.trials, replace(trial, ran_before=ran)))
+
+
+def shortened(record: JobRecord) -> JobRecord:
+    """Too long a line closes the trials just above its first. The later ones have all their work."""
+    if len(record.trials) <= MOST_TRIALS:
+        return record
+    (first, *gone), (heir, *rest) = record.trials[: 1 - MOST_TRIALS], record.trials[1 - MOST_TRIALS :]
+    earlier = tuple(placement for each in gone for placement in (*each.earlier, each.placement))
+    return with_trials(record, (first, replace(heir, earlier=earlier + heir.earlier), *rest))
+
+
+def left_out(record: JobRecord) -> list[Placement]:
+    return [placement for each in record.trials for placement in each.earlier]
 
 
 def as_if_saved(record: JobRecord, draft: Proposal) -> JobRecord:

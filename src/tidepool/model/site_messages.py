@@ -94,6 +94,7 @@ class Note(Message, frozen=True):
     void_trial: bool = False
     code: str = ""
     lost_seconds: float | None = None  # since the runner was last heard, if it is lost
+    is_cut_off: bool = False  # see `JobRecord`
 
 
 class End(Message, frozen=True):

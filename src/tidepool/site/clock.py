@@ -28,3 +28,24 @@ class Clock:
 
     def again_in(self, seconds: float) -> None:
         self.reached(self.now + seconds)
+
+
+class Stopwatch:
+    """Adds up the times for which something was so."""
+
+    def __init__(self) -> None:
+        self._seconds, self._since = 0.0, inf
+
+    @property
+    def is_running(self) -> bool:
+        return self._since < inf
+
+    def run(self, now: float, is_so: bool) -> None:
+        if is_so:
+            self._since = min(self._since, now)
+        elif self.is_running:
+            self._seconds, self._since = self._seconds + now - self._since, inf
+
+    def reaches(self, seconds: float) -> float:
+        """When it will have run for so long, if it goes on as it is."""
+        return -inf if self._seconds >= seconds else self._since + seconds - self._seconds

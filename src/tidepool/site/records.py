@@ -116,6 +116,8 @@ class Records:
                 self._update(job, line)
         state, record, instance = self._state, job.record, holding.instance
         state.watch(job, host)
+        if holding.parked and not instance:
+            self._reconciler.keep_slot(job, host)
         behind = not (host.local or instance)
         if instance and record.runner and instance.ticket == record.runner.ticket:
             behind |= instance.phase is Phase.READY
@@ -154,7 +156,8 @@ class Records:
     def tell(self, job: Job, host: Host) -> None:
         state = self._state
         line = None if job.recorded is job.ledger else ahead.sealed(job.recorded, state.line_key)
-        state.order(host, News(job.id, job.ledger, state.stamp, ahead=line, is_alone=state.is_alone))
+        may_carry = state.is_alone or (job.run.only_drafts and host.cut_off_since < inf)
+        state.order(host, News(job.id, job.ledger, state.stamp, ahead=line, is_alone=may_carry))
 
     def _adopt(self, job: Job) -> None:
         state = self._state
@@ -174,7 +177,7 @@ class Records:
         if record.checkpoint != old.checkpoint:
             job.save.committed(now, (run.started_at or now) if before.trial else -inf)
             job.shedding, job.recalled_at = {}, {}
-            run.failed_trials, job.errors = 0, 0
+            run.failed_trials, job.errors = set(), 0
             for host in state.present.get(job.id, ()) if before.trial else ():
                 if not host.knows_lines:  # see `Job.cannot_vouch`
                     state.order(host, Ask(job.id))
@@ -192,7 +195,7 @@ class Records:
         if record.runner != old.runner or record.state is JobState.HELD:
             run.ended_by_host = record.state is not JobState.HELD and record.reason_code in _OF_HOSTS
         if recorded.runner != before.runner:
-            run.failed_trials = 0
+            run.failed_trials = set()
         if not recorded.trial:
             job.below = []
         if run.candidate and record.runner and record.runner.ticket == run.candidate.ticket:

@@ -107,12 +107,22 @@ class CampusState:
             self.own_changes.append((job, action))
 
     def note(self, job: Job, shown: JobState, code: str = "", reason: str = "") -> None:
-        if job.changing or (job.record.state is shown and job.record.reason == reason):
+        record, is_cut_off = job.record, self.is_cut_off(job)
+        is_said = record.state is shown and record.reason == reason and (is_cut_off or not record.is_cut_off)
+        if job.changing or is_said:
             return
         runner, lost_seconds = self.runner_of(job), None
         if runner and not runner.in_touch and shown is not JobState.RUNNING:  # as behind a cut-off
             lost_seconds = self.clock.now - runner.since
-        self.change(job, Note(shown, reason, code=code, lost_seconds=lost_seconds))
+        self.change(job, Note(shown, reason, False, code, lost_seconds, is_cut_off))
+
+    def is_cut_off(self, job: Job) -> bool:
+        """Whether its runner is silent with the rest of the campus."""
+        host = self.fleet.hosts[job.recorded.runner.host] if job.recorded.runner else None
+        if host is None or host.in_touch or host.is_known_gone:
+            return False
+        is_gathering = job.record.is_cut_off and self.detector.awaits_stragglers(host.since)
+        return is_gathering or not any(lab.in_touch for lab in self.fleet.home_labs)
 
     # Slots
 

@@ -132,7 +132,7 @@ class BrokerCore:
         self.control = Control(
             outbox, jobs, histories, directory, storage, exports, dependencies, assignments
         )
-        self.editor = Editor(outbox, jobs, histories, directory, old_brokers, clock)
+        self.editor = Editor(outbox, jobs, histories, directory, old_brokers)
         witnesses = Witnesses(ledger, outbox, members, directory, assignments, clock)
         unheard = self.unheard = UnheardHosts(ledger, outbox, members, self.control)
         self.merged = frozenset(ledger.raw(Table.MERGED))

@@ -1,5 +1,8 @@
 """One pass over a job's copies: choose their hosts, tell the ledger who has them, plan, and close the gap."""
 
+from math import inf
+
+from tidepool.model.job import Checkpoint
 from tidepool.site.copies.gap import Gap
 from tidepool.site.copies.holders import Holders
 from tidepool.site.copies.naming import Naming
@@ -66,6 +69,17 @@ class Keeper:
     def to_holders(self, job: Job) -> list[Shipment]:
         shipments = self._transfers.of(job)
         return [shipments[host] for host in job.save.holders if host in shipments]
+
+    def seconds_left(self, job: Job, checkpoint: Checkpoint) -> float:
+        """Until a copy of it that is under way should have arrived."""
+        now, shipments = self._state.clock.now, self._transfers.of(job).values()
+        legs = (leg for each in shipments if each.checkpoint == checkpoint for leg in each.legs)
+        left = (
+            (leg.flow.size - leg.sent_by(now)) / leg.flow.rate if leg.measured == inf else inf
+            for leg in legs
+            if leg.flow.rate
+        )
+        return min(left, default=inf)
 
     def is_queued(self, job: Job) -> bool:
         """Whether the capture to be saved waits for a link, and has yet to set out for any holder."""

@@ -1,50 +1,110 @@
-"""The draft from which a lost job is to go on."""
+"""The captures from which a lost job could go on, and the one rule by which any of them is given up.
+
+An origin is kept unless doing its work again is quicker than reaching it (rule 17). Only the time counts in
+which the job could have been running from its save, so a wait for a slot costs no origin.
+"""
 
 from itertools import islice
+from math import inf
+from typing import NamedTuple
 
-from tidepool.model.line import MOST_TRIALS, trials_of
+from tidepool.model.host_messages import InstanceReport
+from tidepool.model.job import Cause, Proposal
 from tidepool.site.copies.facts import can_be_sent
-from tidepool.site.copies.rescue import LEAST_HALTED_SECONDS, is_quicker_than_redoing, left_behind
+from tidepool.site.copies.keeper import Keeper
 from tidepool.site.copies.save import Capture
-from tidepool.site.copies.saving import find_draft
+from tidepool.site.copies.saving import find_draft, next_proposal
 from tidepool.site.fleet import Host
 from tidepool.site.job import Job
+from tidepool.site.links.transfers import Shipment
+from tidepool.site.placement.disk import disk_that_no_host_lends
 from tidepool.site.state import CampusState
 
+# A job that was stopped in good order is to repeat nothing, even if that takes somewhat longer.
+LAST_CAPTURE_WAIT_SECONDS = 300.0  # which a busy owner may hold it up for
+RECLAIMED_COPY_SECONDS = 20.0
 
-def newest_draft(state: CampusState, job: Job, lost: Host) -> Capture | None:
-    """The lost instance's latest capture that is in reach, unless doing its work again is quicker."""
-    if not state.line_key or lost.is_revoked or len(trials_of(job.recorded)) >= MOST_TRIALS:
-        return None
+
+class Origin(NamedTuple):
+    capture: Capture
+    allowed: float  # the seconds that a copy of it may take, since doing its work again would
+    is_in_reach: bool
+    is_worth_reaching: bool  # if not, it is used only where it is at hand
+
+    def is_outlasted_by(self, shipment: Shipment) -> bool:
+        return max(shipment.least_seconds, shipment.crawl_seconds) > self.allowed
+
+
+def origins_of(state: CampusState, keeper: Keeper, job: Job, lost: Host) -> list[Origin]:
+    """What the top of the job's line has left, the furthest first. The saved checkpoint comes after them."""
+    if lost.is_revoked or not could_be_saved_from(state, job, lost):  # so its work would never count
+        return []
     instance = job.instance_of(job.record.runner, lost) if job.record.runner else None
     find_draft(state, job, instance)
     last = left_behind(job, instance) if instance and lost.in_touch else None
-    candidate = job.run.candidate
-    for capture in (last and job.run.capture_of(last), *job.save.captures):
-        if capture and can_be_sent(state, job, capture, lost):
-            keepers = keepers_of(state, job, capture)
-            if job.run.is_draft_late and not state.is_alone:  # a rescue will do, but for its own host
-                keepers = [host for host in keepers if host is lost]
-            is_at_hand = any(job.has_slot_on(host) or job.is_prepared_on(host) for host in keepers)
-            if is_at_hand or (not job.run.is_draft_late and is_quicker_than_redoing(job, capture, lost)):
-                return capture
-    # The candidate has all of it by now, whatever has become of the others who had.
-    return (
-        candidate.draft if candidate and candidate.draft and keepers_of(state, job, candidate.draft) else None
-    )
+    prepared = job.run.candidate.draft if job.run.candidate else None
+    known = (last and job.run.capture_of(last), prepared, job.save.latest, *job.save.captures)
+    captures = {each.proposal.checkpoint: each for each in known if each}
+    origins = [
+        _weighed(state, keeper, job, capture, lost)
+        for checkpoint, capture in captures.items()
+        if checkpoint.epoch == job.record.epoch
+        and (checkpoint in job.record.drafts or checkpoint.number == job.record.next_number)
+        and not disk_that_no_host_lends(job, capture.proposal, state)
+    ]
+    return sorted(origins, key=lambda each: -each.capture.proposal.checkpoint.number)
 
 
-def awaits_trial(state: CampusState, job: Job, lost: Host) -> bool:
-    """Whether a draft that cannot be saved is kept for a trial, for as long as a rescue is awaited.
+def _weighed(state: CampusState, keeper: Keeper, job: Job, capture: Capture, lost: Host) -> Origin:
+    work, checkpoint, saved = job.work_in(capture), capture.proposal.checkpoint, job.record.checkpoint
+    is_in_reach = can_be_sent(state, job, capture, lost) or bool(keepers_of(state, job, capture))
+    if saved and not state.holders(job, saved):
+        return Origin(capture, inf, is_in_reach, True)  # there is nothing to do it again from
+    least_copy, least_wait = _allowances(job, lost)
+    allowed = max(work, least_copy, state.tuning.retry_seconds)
+    route = job.way_to_holders or [link.outward for link in lost.links[:2]]  # a new controller has none
+    seconds = capture.proposal.delta_size / min(link.budget for link in route)
+    if is_walled_in(state, job) or not (job.save.capture or job.run.candidate):
+        least_wait = 0.0  # nothing is on its way
+    patience = max(work, least_wait, state.tuning.recheck_seconds)
+    has_arrived = any(job.is_prepared_on(h) or h in job.save.holders for h in state.holders(job, checkpoint))
+    if has_arrived or keeper.seconds_left(job, checkpoint) < allowed:  # the time so far is spent either way
+        seconds, patience = 0.0, patience + allowed
+    is_slow = seconds > allowed or state.clock.reached(job.save.held_back.reaches(patience))
+    return Origin(capture, allowed, is_in_reach, not (is_slow or checkpoint in job.save.forgone))
 
-    On a host that is lent, the lost instance is in the way. That is borne only for a draft with output
-    that nothing but a trial would upload.
-    """
-    draft = newest_draft(state, job, lost) if job.run.may_try(state.is_alone) else None
-    if draft is None or (lost.state.is_lent and not draft.proposal.carries_output):
+
+def _allowances(job: Job, lost: Host) -> tuple[float, float]:
+    """The seconds that a copy and a wait may take, however little work is at stake."""
+    holding = lost.holdings.get(job.id)
+    if holding and holding.parked:
+        return LAST_CAPTURE_WAIT_SECONDS, LAST_CAPTURE_WAIT_SECONDS
+    instance = holding.instance if holding else None
+    is_reclaimed = instance and instance.stays_stopped and instance.ending
+    if job.is_halted_on(lost) or (is_reclaimed and is_reclaimed.outcome.cause is Cause.LOST):
+        return RECLAIMED_COPY_SECONDS, LAST_CAPTURE_WAIT_SECONDS
+    return 0.0, 0.0
+
+
+def is_walled_in(state: CampusState, job: Job) -> bool:
+    """A copy of it has lately found no way to its target."""
+    return not state.clock.reached(job.run.unreached_at + state.tuning.stay_seconds)
+
+
+def left_behind(job: Job, instance: InstanceReport) -> Proposal | None:
+    """The last capture of an instance that has ended. One of its end is of no use once that is handed in."""
+    proposal, ending = next_proposal(job, instance), instance.ending
+    is_needless = proposal and ending and proposal.end and proposal.end.cause is ending.outcome.cause
+    return None if is_needless else proposal
+
+
+def may_be_unheard(state: CampusState, job: Job, origin: Origin) -> bool:
+    """Unless all who had it were seen to go, a controller that has just started may yet be told of it."""
+    checkpoint = origin.capture.proposal.checkpoint
+    if origin.is_in_reach or not state.detector.is_in_grace():
         return False
-    patience = max(job.work_in(draft), LEAST_HALTED_SECONDS * job.is_halted_on(lost))
-    return not state.clock.reached(job.save.runner_went(state.clock.now) + patience)
+    had = [host for host in state.present.get(job.id, ()) if host.can_send(job.id, checkpoint)]
+    return any(host.in_touch for host in had) or not had
 
 
 def could_be_saved_from(state: CampusState, job: Job, host: Host) -> bool:

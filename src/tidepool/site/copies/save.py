@@ -16,6 +16,7 @@ from enum import Enum, auto
 from math import inf
 
 from tidepool.model.job import Checkpoint, Proposal
+from tidepool.site.clock import Stopwatch
 from tidepool.site.fleet import Host
 
 HOLDERS = 2
@@ -38,7 +39,6 @@ TRANSITIONS = {
     "commit": ((_REPLICATING, _COMMITTING), _COMMITTING),  # again, if the ledger refused
     "make_way": ((_REPLICATING,), _IDLE),  # for the repair of the saved checkpoint
     "give_up": (_ANY, _IDLE),
-    "give_up_rescue": ((_REPLICATING, _COMMITTING), _IDLE),  # for good, until the runner is back
     # The record has changed, perhaps at another controller's word.
     "committed": (_ANY, _IDLE),
     "drafted": (_ANY, _IDLE),
@@ -80,13 +80,16 @@ class SaveState:
         self.capture: Capture | None = None
         self.draft: Capture | None = None
         self.earlier_draft: Capture | None = None
+        self.latest: Capture | None = None  # to have been in hand. A holder may have it when its runner goes.
         self.expansion = 1.0  # bytes on a holder's disk for each on the wire, as of the latest capture
 
         self.safe_at = now  # when the work that is not saved began
         self.saved_at = -inf
         self.asked: Asked | None = None
         self.wanted_since: float | None = None  # when the next save was first begun, with whichever capture
-        self.rescued_since: float | None = None  # when the runner went, if it has
+        self.has_runner_gone = False
+        self.held_back = Stopwatch()  # since then, for its captures, when it could have run from its save
+        self.forgone: set[Checkpoint] = set()  # of those, since doing their work again is quicker
         self.shelved: Checkpoint | None = None  # a capture for which there were no holders
         self.shelved_until = -inf
 
@@ -105,7 +108,7 @@ class SaveState:
     @property
     def is_rescue(self) -> bool:
         """Whether a restore waits for the capture in hand."""
-        return self.capture is not None and self.rescued_since is not None
+        return self.capture is not None and self.has_runner_gone
 
     @property
     def is_of_draft(self) -> bool:
@@ -147,10 +150,6 @@ class SaveState:
     def give_up(self) -> None:
         self._go("give_up")
 
-    def give_up_rescue(self) -> None:
-        self._go("give_up_rescue")
-        self.rescued_since = -inf  # so it is too late for another try
-
     def committed(self, now: float, started_at: float = -inf) -> None:
         """`started_at` is that of a trial, whose origin it may be."""
         self.safe_at, self.saved_at = max(self.capture.at, started_at) if self.capture else now, now
@@ -162,8 +161,9 @@ class SaveState:
         self._go("drafted")
 
     def runner_changed(self, started_at: float) -> None:
-        self.safe_at, self.rescued_since, self.wanted_since, self.shelved = started_at, None, None, None
-        self.draft = self.earlier_draft = None
+        self.safe_at, self.wanted_since, self.shelved = started_at, None, None
+        self.runner_is_well()
+        self.draft = self.earlier_draft = self.latest = None
         self._go("runner_changed")
 
     def _go(self, transition: str, capture: Capture | None = None) -> None:
@@ -172,6 +172,7 @@ class SaveState:
         if capture is not self.capture:
             self.draft_peer = None
         if capture:
+            self.latest = capture
             self.expansion = max(1.0, capture.proposal.stored / max(1, capture.proposal.size))
         self.phase, self.capture = phase, capture
 
@@ -181,14 +182,13 @@ class SaveState:
         self.safe_at = safe_at
 
     def runner_is_well(self) -> None:
-        self.rescued_since = None
+        self.has_runner_gone, self.held_back, self.forgone = False, Stopwatch(), set()
 
-    def runner_went(self, at: float) -> float:
-        """Returns when it was first seen to have gone."""
-        self.draft_peer = None
-        if self.rescued_since is None:
-            self.rescued_since = at
-        return self.rescued_since
+    def runner_went(self) -> None:
+        self.draft_peer, self.has_runner_gone = None, True
+
+    def forgo(self, capture: Capture) -> None:
+        self.forgone.add(capture.proposal.checkpoint)
 
     def draft_found(self, draft: Capture) -> None:
         self.draft = draft

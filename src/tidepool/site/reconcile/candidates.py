@@ -16,7 +16,7 @@ from tidepool.model.site_messages import Hold
 from tidepool.model.units import counted, format_size
 from tidepool.policy.bandwidth import Priority
 from tidepool.site.copies.gap import Gap
-from tidepool.site.copies.origins import could_be_saved_from, keepers_of
+from tidepool.site.copies.origins import Origin, could_be_saved_from, keepers_of
 from tidepool.site.copies.save import Capture
 from tidepool.site.fleet import Host, Lab
 from tidepool.site.job import Candidate, Job, RunPhase
@@ -60,19 +60,48 @@ class Candidates:
         return self._begin_beside_copies(job, holders, no_better)
 
     def begin_from(
-        self, job: Job, draft: Capture, patience: float, no_better: Callable[[Host], bool]
+        self, job: Job, origin: Origin, patience: float, no_better: Callable[[Host], bool]
     ) -> bool:
-        """As `begin`. Best is a host that has the draft, and next one that needs only its changes."""
-        if host := self._pick_for_draft(job, draft, patience, no_better):
+        """As `begin`, in place of any other candidate.
+
+        Best is a host that has the draft, and next one that needs only its changes.
+        """
+        draft = origin.capture
+        host = self._pick_for_draft(job, draft, patience, no_better, may_fetch=origin.is_worth_reaching)
+        if host:
+            self.abandon(job)
+            self.give_up_move_target(job)
+            self.give_up_kept_slot(job)
             self._book(job, host, self._based(job, draft))
         return host is not None
+
+    def has_host(self, job: Job, holders: list[Host], patience: float) -> bool:
+        """Whether `begin` would find one."""
+        return bool(job.run.candidate or self._pick(job, holders, patience, may_share=True))
+
+    def keep_slot(self, job: Job, host: Host) -> None:
+        """From the moment that its host is heard, or a restore that has been waiting would take it."""
+        if host.local and job.id not in host.bookings and not job.run.kept_slot:
+            job.run.kept_slot = host
+            self._state.book(host, job.id, room_beside_copy(job, host, [host]))
+
+    def give_up_kept_slot(self, job: Job) -> None:
+        if host := job.run.kept_slot:
+            job.run.kept_slot = None
+            if not job.is_prepared_on(host):
+                self._state.unbook(host, job.id)
 
     def _based(self, job: Job, draft: Capture) -> list[Host]:
         state, saved = self._state, job.record.checkpoint
         return [*keepers_of(state, job, draft), *(state.holders(job, saved) if saved else ())]
 
     def _pick_for_draft(
-        self, job: Job, draft: Capture, patience: float, no_better: Callable[[Host], bool]
+        self,
+        job: Job,
+        draft: Capture,
+        patience: float,
+        no_better: Callable[[Host], bool],
+        may_fetch: bool = True,
     ) -> Host | None:
         state, proposal = self._state, draft.proposal
         keepers = keepers_of(state, job, draft)
@@ -83,10 +112,16 @@ class Candidates:
             # A host that is kept for it afar was chosen for the saved checkpoint's platform.
             return not (job.could_run_on(host) and could_be_saved_from(state, job, host))
 
+        # Bookings do not count against these, since a host tells of its room before its new candidates.
+        for kept in filter(None, (job.run.kept_slot, job.run.move_target)):
+            is_free = kept.takes_more and kept.room.fits(room_beside_copy(job, kept, keepers))
+            is_barred = is_unfit(kept) or state.health.avoids(job, kept) or job.instance_on(kept)
+            if is_free and not is_barred and (may_fetch or kept in keepers):
+                return kept
         at_hand = [host for host in keepers if job.has_slot_on(host) and not is_unfit(host)]
         if at_hand and (host := self._pick(job, at_hand, 0.0, lambda each: each not in at_hand)):
             return host
-        if job.run.is_draft_late:
+        if not may_fetch:
             return None
         # The saved checkpoint spares its holders little if most of the state has changed since.
         near = keepers if 2 * proposal.delta_size > proposal.size else self._based(job, draft)
@@ -117,7 +152,9 @@ class Candidates:
                 self.give_up_move_target(job)
                 return
 
-    def advance(self, job: Job, holders: list[Host]) -> tuple[Host, InstanceReport] | None:
+    def advance(
+        self, job: Job, holders: list[Host], origin: Origin | None = None
+    ) -> tuple[Host, InstanceReport] | None:
         """Take the next step, and return the candidate once it is ready. One that fails is abandoned."""
         state, run, candidate = self._state, job.run, job.run.candidate
         assert candidate is not None
@@ -128,7 +165,7 @@ class Candidates:
         elif state.detector.has_lacked_brokers(host, 0.0) or self._inputs.is_outdated(job):
             self.abandon(job)  # what the host has fetched stays in its cache
         elif candidate.asked_at is None:
-            self._fetch_then_prepare(job, candidate, holders)
+            self._fetch_then_prepare(job, candidate, holders, origin)
         elif is_arriving and (state.health.avoids(job, host) or not self._ship(job, candidate, holders)):
             self._pass_over(job, host)
         elif instance and instance.origin == candidate.origin and not instance.epoch:
@@ -138,9 +175,8 @@ class Candidates:
             if is_arriving and copy:
                 host.booked_copies[job.id] = copy
             if instance.ending:
-                run.failed_trials += (
-                    bool(run.from_draft) and instance.ending.outcome.cause is not Cause.NO_ROOM
-                )
+                if run.from_draft and instance.ending.outcome.cause not in (Cause.NO_ROOM, Cause.LOST):
+                    run.failed_trials.add(instance.ticket)
                 self.failed(job, host, instance, instance.ending.outcome)
                 self.abandon(job)
             elif is_arriving:
@@ -305,6 +341,8 @@ class Candidates:
         is_slow = self._transfers.is_far_off(job, far, job.size) or self._transfers.is_held_up(job, far)
         has_slot = is_slow and any(lab.free for lab in state.fleet.home_labs)
         failed = state.health.failed_on(job)
+        if has_slot and (draft := job.run.from_draft):
+            return self._pick_for_draft(job, draft, 0.0, lambda h: not h.local or h in failed)
         return self._pick(job, holders, 0.0, lambda h: not h.local or h in failed) if has_slot else None
 
     def queued(self) -> list[Job]:
@@ -350,12 +388,14 @@ class Candidates:
             return job.instance_on(runner) is not None or not runner.has_told_of(job.id)
         return self._state.detector.verdict(runner) is not Verdict.DEAD
 
-    def _fetch_then_prepare(self, job: Job, candidate: Candidate, holders: list[Host]) -> None:
-        state, host, now = self._state, candidate.host, self._state.clock.now
+    def _fetch_then_prepare(
+        self, job: Job, candidate: Candidate, holders: list[Host], origin: Origin | None
+    ) -> None:
+        state, host, now, draft = self._state, candidate.host, self._state.clock.now, job.run.from_draft
         if state.health.avoids(job, host):
             self.abandon(job)
-        elif (draft := job.run.from_draft) and host not in holders:
-            self._fetch_draft(job, candidate, draft)
+        elif origin and host not in holders:
+            self._fetch_draft(job, candidate, origin)
         elif host not in holders and (
             near := self._sooner_at_home(job, host, holders) or self._sooner_in_another_lab(job, holders)
         ):
@@ -393,28 +433,37 @@ class Candidates:
             and 2 * disk_to_restore(job, host, holders) <= host.room.free.disk
         )
 
-    def _fetch_draft(self, job: Job, candidate: Candidate, draft: Capture) -> None:
-        """For as long as that is quicker than doing its work again."""
-        state, host = self._state, candidate.host
-        since = job.run.draft_sought_at = min(job.run.draft_sought_at, state.clock.now)
-        shipment = self._transfers.of(job).get(host)
-        is_late = state.clock.reached(since + max(job.work_in(draft), state.tuning.recheck_seconds))
-        keepers = keepers_of(state, job, draft)
-        if host in keepers:  # it has only to write it
-            self._gap.bring_origin(job, draft, host)
+    def _fetch_draft(self, job: Job, candidate: Candidate, origin: Origin) -> None:
+        state, host, draft = self._state, candidate.host, origin.capture
+        shipment, keepers = self._transfers.of(job).get(host), keepers_of(state, job, draft)
+        if not host.takes_more:
+            self.abandon(job)
+        elif host in keepers:  # it has only to write it
+            seconds = state.tuning.prepare_seconds + job.size / state.tuning.slowest_disk
+            candidate.due_at = min(candidate.due_at, state.clock.now + seconds)
+            if state.clock.reached(candidate.due_at):
+                state.health.back_off(job, host, state.tuning.longest_backoff_seconds)
+                self.abandon(job)
+            else:
+                self._gap.bring_origin(job, draft, host)
         elif any(map(job.has_slot_on, keepers)) and (
             keeper := self._pick_for_draft(job, draft, 0.0, lambda each: each not in keepers)
         ):
             self.abandon(job)
             self._book(job, keeper, self._based(job, draft))
-        elif is_late or (shipment and shipment.crawl_seconds > job.work_in(draft)):
-            job.run.is_draft_late = True
+        elif not origin.is_worth_reaching or (shipment and origin.is_outlasted_by(shipment)):
+            job.save.forgo(draft)
             self.abandon(job)
-        elif sooner := self._sooner_in_another_lab(job, []):
+        elif sooner := (
+            self._sooner_at_home(job, host, state.sources(job, draft.proposal.checkpoint))
+            or self._sooner_in_another_lab(job, [])
+        ):
             self.abandon(job)
             self._book(job, sooner, self._based(job, draft))
         elif not self._gap.bring_origin(job, draft, host):
             self._pass_over(job, host)
+        elif keepers:
+            state.clock.again_in(state.tuning.retry_seconds)  # one of them may get a slot
 
     def _pass_over(self, job: Job, host: Host) -> None:
         self._state.health.back_off(job, host, self._state.tuning.retry_seconds)

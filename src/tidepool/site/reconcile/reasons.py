@@ -127,8 +127,16 @@ def making_room(state: CampusState) -> Why:
 
 def being_restored(job: Job, host: Host) -> Why:
     first = "the checkpoint that it resumes" if job.spec.resume else "its inputs"
-    origin = f"checkpoint {job.record.saved.checkpoint.number}" if job.record.saved else first
+    origin = f"checkpoint {job.origin.number}" if job.origin else first
+    origin += ", a draft" * bool(job.run.from_draft)
     return Reason.BEING_RESTORED, f"Being restored on {host.name} from {origin}."
+
+
+def rescuing(job: Job, lost: Host) -> Why:
+    if job.is_halted_on(lost):
+        why = f"It has been stopped on {lost.name}, since {lost.reason}, and moves once it is saved."
+        return Reason.SAVING_AFTER_RECLAIM, why
+    return Reason.RESCUING, f"Its work since the last save is being rescued from {lost.lab.name}."
 
 
 def resuming(runner: Host) -> Why:
@@ -159,7 +167,9 @@ def all_gone(checkpoint: Checkpoint) -> str:
     )
 
 
-def fate_of(runner: Host) -> str:
+def fate_of(runner: Host, job: Job) -> str:
+    if (holding := runner.holdings.get(job.id)) and holding.parked and not runner.is_revoked:
+        return "its host stopped it in good order"
     fates = {HostState.SILENT: "went silent", HostState.REVOKED: "was revoked"}
     return f"its host {fates.get(runner.state, 'was lost')}"
 

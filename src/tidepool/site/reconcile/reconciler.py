@@ -18,7 +18,6 @@ from tidepool.site.reconcile.candidates import Candidates
 from tidepool.site.reconcile.queue import SlotQueue
 from tidepool.site.reconcile.restoring import Restoring
 from tidepool.site.reconcile.running import Running
-from tidepool.site.reconcile.trials import Trials
 from tidepool.site.services.pacing import Pacer
 from tidepool.site.state import CampusState
 
@@ -41,7 +40,6 @@ class Reconciler:
         self._restoring = Restoring(state, self._candidates, self.queue)
         self._saving = saving = Saving(state, pacer, keeper)
         self._running = Running(state, saving, self._candidates, self._restoring, keeper, self._results)
-        self._trials = Trials(state, saving, self._restoring, keeper)
 
     def reconcile(self, job: Job) -> float:
         """Take the next steps. Returns when to be called again, should nothing happen before."""
@@ -70,6 +68,13 @@ class Reconciler:
             self._inputs.found_no_way(job, failure.id)
             self.prefetch.found_no_way(job, failure.id)
 
+    def keep_slot(self, job: Job, host: Host) -> None:
+        """That host has the job parked."""
+        parked = host.holdings[job.id].parked
+        is_new = parked and parked.checkpoint not in (*job.run.weighed, job.origin)
+        if parked and is_new and not (host.is_leaving or job.recorded.has_outlived(parked.checkpoint)):
+            self._candidates.keep_slot(job, host)
+
     def queued_restores(self) -> list[Job]:
         return self._candidates.queued()
 
@@ -83,11 +88,13 @@ class Reconciler:
     def begin_again(self, job: Job) -> None:
         """When the campus begins or ceases to do without a broker."""
         self._candidates.abandon(job)
-        self._candidates.give_up_move_target(job)
+        self._restoring.find_slot(job, None)
+        job.run.move_after = None
         self._saving.begin_again(job)
 
     def forget(self, job: Job) -> None:
         self._restoring.enter(job, RunPhase.IDLE)
+        self._candidates.give_up_kept_slot(job)
         self.queue.reservations.clear_for_snapshot(job.id, None)
         for part in (self._results, self.exports, self._keeper, self.prefetch, self._transfers):
             part.forget(job)
@@ -99,15 +106,15 @@ class Reconciler:
         is_cramped = runner is not None and lacks_disk_to_capture(job, runner)
         self.queue.reservations.clear_for_snapshot(job.id, runner if is_cramped else None)
         job.run.from_draft = None
-        if (trial := job.trial) and runner:
-            self._trials.step(job, trial, runner)
-        elif record.runner and runner:
+        if record.runner and runner:
             self._running.step(job, record.runner, runner)
         elif record.state is JobState.HELD or record.state in FINAL_STATES or record.awaits_turn:
             self._restoring.enter(job, RunPhase.IDLE)
             self._pacer.route(job, None)
         else:
             self._restoring.step(job, None, is_dead=True)
+        if not (job.changing or job.run.phase is RunPhase.GRACE):
+            self._candidates.give_up_kept_slot(job)
         # A capture that is to be saved has had its pass. A draft whose fate is on its way needs none.
         if not (job.save.to_be_saved or (job.save.capture and job.changing)):
             self._keeper.keep(job, self._next_runner(job, runner))

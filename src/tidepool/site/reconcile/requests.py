@@ -1,9 +1,16 @@
-"""How long a save that a job's owner has asked for is awaited. A hold waits for it, so every wait ends."""
+"""Answers a save that a job's owner has asked for. A hold waits for it, so every wait ends.
+
+A request that fails costs no work: the job goes on as it would have, on trial or not.
+"""
 
 from tidepool.model.host_messages import InstanceReport
+from tidepool.model.site_messages import SaveAnswer
 from tidepool.model.spec import VM
 from tidepool.site.copies.save import Asked
+from tidepool.site.copies.saving import Saving
+from tidepool.site.fleet import Host
 from tidepool.site.job import Job
+from tidepool.site.services.detector import Verdict
 from tidepool.site.state import CampusState
 
 LEAST_SECONDS = 2.0
@@ -13,30 +20,60 @@ SLOW_SNAPSHOT = "A snapshot has been under way"  # as hosts begin that trouble, 
 SMALL_FILES_BYTES_A_SECOND, MOST_SEEKING_SECONDS = 100e3, 1800.0
 
 
-def follow_request(job: Job, now: float) -> Asked | None:
-    request, save = job.record.pending_save, job.save
-    if request is None:
+def follow_request(state: CampusState, job: Job) -> None:
+    request, save, now = job.record.pending_save, job.save, state.clock.now
+    if request is None or state.is_alone:
         save.follow_request(None)
     elif save.asked is None or save.asked.version != request.version:
-        save.follow_request(Asked(request.version, now, now - job.unsaved_since))
-    return save.asked
+        save.follow_request(Asked(request.version, now, job.unsaved_seconds(now)))
 
 
-def is_met(job: Job, asked: Asked) -> bool:
+def answers(state: CampusState, saving: Saving, job: Job, host: Host, instance: InstanceReport) -> bool:
+    """For an instance that is at work. Once it is overdue, its latest draft is the best that can be saved."""
+    asked = job.save.asked
+    if asked is None:
+        return False
+    if _is_met(job, asked) or job.run.only_drafts:
+        return answer(state, job)
+    if not is_overdue(job, asked, instance.trouble, state):
+        return False
+    return not (asked.try_draft() and saving.save_draft(job, host)) and answer(state, job)
+
+
+def answer_unless_rescued(state: CampusState, job: Job, lost: Host) -> None:
+    """For one that is lost. A trial that is about to go on from its draft will save that."""
+    asked, is_coming = job.save.asked, job.save.capture or job.run.from_draft
+    if asked is None or state.detector.verdict(lost) is Verdict.UNKNOWN or job in state.dirty:
+        return
+    if not is_coming or is_overdue(job, asked, "", state):
+        answer(state, job)
+
+
+def answer(state: CampusState, job: Job) -> bool:
+    """With how things stand now. False if nothing was asked."""
+    if (asked := job.save.asked) and not job.changing:
+        state.change(job, SaveAnswer(_is_met(job, asked)))
+    return asked is not None
+
+
+def _is_met(job: Job, asked: Asked) -> bool:
     saved = job.record.saved
-    return saved is not None and (saved.end is not None or job.save.saved_at > asked.at <= job.save.safe_at)
+    if saved is None or job.trial:
+        return False
+    return saved.end is not None or job.save.saved_at > asked.at <= job.save.safe_at
 
 
-def is_overdue(job: Job, asked: Asked, instance: InstanceReport, state: CampusState) -> bool:
+def is_overdue(job: Job, asked: Asked, trouble: str, state: CampusState) -> bool:
     """Where nothing says that a save will come, it is awaited for no longer than the work that it is for."""
-    is_troubled = instance.trouble and not instance.trouble.startswith(SLOW_SNAPSHOT)
-    if job.has_nowhere_to_save or (is_troubled and not job.save.capture):
+    is_troubled = trouble and not trouble.startswith(SLOW_SNAPSHOT)
+    is_in_hand = bool(job.save.capture or job.run.from_draft)
+    if job.has_nowhere_to_save or (is_troubled and not is_in_hand):
         allowed = min(max(asked.at_risk, LEAST_SECONDS), TROUBLE_SECONDS)
-    elif job.save.capture or job.spec.snapshots or job.spec.runtime == VM:
+    elif is_in_hand or job.spec.snapshots or job.spec.runtime == VM:
         checked = sum(bundle.size for bundle in job.spec.mounted)  # before a capture counts
         allowed = CAPTURE_SECONDS + (job.size + checked) / state.tuning.slowest_disk
         allowed += min(checked / SMALL_FILES_BYTES_A_SECOND, MOST_SEEKING_SECONDS)
-        allowed += asked.at_risk if job.save.capture else 0.0
+        allowed += asked.at_risk if is_in_hand else 0.0
     else:
         allowed = min(max(asked.at_risk, LEAST_SECONDS), CAPTURE_SECONDS)
     return state.clock.reached(asked.at + allowed)

@@ -12,7 +12,7 @@ from tidepool.model.host_messages import InstanceReport
 from tidepool.model.job import Checkpoint, JobState
 from tidepool.model.reasons import LEFT_SHARED_HOST, Reason
 from tidepool.model.site_messages import Claim, HandBack, Hold
-from tidepool.site.copies.save import Capture
+from tidepool.site.copies.origins import Origin
 from tidepool.site.fleet import Host
 from tidepool.site.job import Job, RunPhase
 from tidepool.site.reconcile import reasons
@@ -23,8 +23,8 @@ from tidepool.site.state import CampusState
 
 RIVAL_GONE_SECONDS = 100.0  # a clone that is turned away calls again within 30 s, for as long as it runs
 _KEEP_CANDIDATE = (RunPhase.PREPARING, RunPhase.MOVING, RunPhase.GRACE)
-_MAY_MOVE = (RunPhase.RUNNING, RunPhase.MOVING)
-_KEEP_PLACE_IN_QUEUE = (RunPhase.WAITING, RunPhase.GRACE)
+_MAY_MOVE = (RunPhase.RUNNING, RunPhase.MOVING, RunPhase.SPECULATIVE)
+_KEEP_PLACE_IN_QUEUE = (RunPhase.WAITING, RunPhase.GRACE, RunPhase.RESCUING)
 _MAY_NEED_SLOT = (RunPhase.GRACE, RunPhase.RESCUING, RunPhase.STRANDED)
 
 
@@ -86,24 +86,27 @@ class Restoring:
         else:
             self.wait(job, is_dead=is_dead)
 
-    def resume(self, job: Job, lost: Host, draft: Capture | None, *, is_dead: bool) -> bool:
-        """As `step`, from that draft. False if there is no host for that, or it is not worth waiting for."""
-        state, run = self._state, job.run
-        if draft is None or not (run.may_try(state.is_alone) and self._may_start(job)):
-            return False
-        if (candidate := run.candidate) and candidate.origin != draft.proposal.checkpoint:
-            is_all_but_started = candidate.asked_at is not None and candidate.draft is None
-            if is_all_but_started or run.hostless_draft == draft.proposal.checkpoint:
-                return False
-            self._candidates.abandon(job)
+    def resume(self, job: Job, lost: Host, origin: Origin, *, is_dead: bool) -> bool:
+        """As `step`, on trial from that origin. False if there is no host for that now."""
+        state, run, draft = self._state, job.run, origin.capture
         run.from_draft, run.platform = draft, draft.proposal.platform
         patience, is_unripe = self._queue.patience(job), partial(self._queue.is_unripe, job)
-        if not (run.candidate or self._candidates.begin_from(job, draft, patience, is_unripe)):
-            run.from_draft, run.platform, run.hostless_draft = None, None, draft.proposal.checkpoint
+        is_begun = run.candidate is not None and run.candidate.origin == draft.proposal.checkpoint
+        if not (is_begun or self._candidates.begin_from(job, origin, patience, is_unripe)):
+            run.from_draft, run.platform = None, None
             return False
         self.enter(job, RunPhase.PREPARING)
-        self._prepare(job, state.holders(job, draft.proposal.checkpoint), lost, is_dead)
+        self._prepare(job, state.holders(job, draft.proposal.checkpoint), lost, is_dead, origin)
         return True
+
+    def could_go_back(self, job: Job, lost: Host) -> bool:
+        """Whether the job could start from its save now, if only on the host of its ended instance."""
+        saved = job.record.checkpoint
+        holders = self._state.holders(job, saved) if saved else []
+        if (saved and not holders) or not self._may_start(job):
+            return False
+        is_in_the_way = job.instance_on(lost) is not None and job.has_slot_on(lost)
+        return is_in_the_way or self._candidates.has_host(job, holders, self._queue.patience(job))
 
     def move(self, job: Job, runner: Host, move: Move) -> bool:
         """Take the job from a healthy runner that has just saved it. False if there is no better place."""
@@ -118,14 +121,20 @@ class Restoring:
             self._claim(job, *ready, runner, why=move.why)
         return True
 
+    def may_start_trial(self, job: Job) -> bool:
+        """From a draft."""
+        return bool(self._state.line_key) and self._may_start(job)
+
     def _may_start(self, job: Job) -> bool:
         """Without a broker only a restore can, and only on trial."""
         if not self._state.is_alone:
             return True
-        return job.is_restore and job.has_lent_epoch and job.run.may_try(is_alone=True)
+        return job.is_restore and job.has_lent_epoch and job.run.may_try(needs_trial=True)
 
-    def _prepare(self, job: Job, holders: list[Host], lost: Host | None, is_dead: bool) -> None:
-        ready = self._candidates.advance(job, holders)
+    def _prepare(
+        self, job: Job, holders: list[Host], lost: Host | None, is_dead: bool, origin: Origin | None = None
+    ) -> None:
+        ready = self._candidates.advance(job, holders, origin)
         if ready is None:
             if job.is_restore and job.run.candidate:
                 self._state.note(job, _shown(job), *reasons.being_restored(job, job.run.candidate.host))
@@ -133,16 +142,16 @@ class Restoring:
                 self._state.note(job, JobState.QUEUED)
         elif job.run.from_draft is None and (lost is None or is_dead) and not self._state.is_alone:
             self._claim(job, *ready, lost)
-        elif job.run.may_try(self._state.is_alone):
+        elif origin or job.run.may_try(self._state.is_alone):
             self._claim(job, *ready, lost, on_trial=True)
         elif lost and self.may_take_over(
             lost, job.run.started_at, ready[0], lost.since, lost.since - job.unsaved_since
         ):
             self._claim(job, *ready, lost)
 
-    def wait(self, job: Job, *, is_dead: bool) -> None:
+    def wait(self, job: Job, *, is_dead: bool, is_rescued: bool = False) -> None:
         state, tuning = self._state, self._state.tuning
-        self.enter(job, RunPhase.WAITING)
+        self.enter(job, RunPhase.RESCUING if is_rescued else RunPhase.WAITING)
         if job.is_restore and not self._queue.has(job):
             self._candidates.free_a_move_target_for(job)
             job.run.reserved = ()  # a restore that must wait goes before the queue
@@ -150,7 +159,9 @@ class Restoring:
         state.clock.again_in(tuning.recheck_seconds)  # a host may become fit without freeing a slot
         state.clock.reached(state.health.retry_at(job))
         stay = tuning.recheck_seconds if has_failed else tuning.hand_back_seconds
-        if not job.is_restore and state.health.retry_at(job) == inf and self._queue.makes_room_for(job):
+        if is_rescued:
+            pass
+        elif not job.is_restore and state.health.retry_at(job) == inf and self._queue.makes_room_for(job):
             if state.clock.reached(since + tuning.stay_seconds):
                 job.run.reserved = ()  # the broker never says when it lets those hosts go
             state.note(job, JobState.QUEUED, *reasons.making_room(state))
@@ -226,13 +237,15 @@ class Restoring:
         last = job.instance_of(job.record.runner, old) if old and job.record.runner else None
         outcome = last.ending.outcome if last and last.ending else None
         if old and not why:
-            why = (outcome and outcome.detail) or reasons.fate_of(old)
+            why = job.run.left_for or (outcome and outcome.detail) or reasons.fate_of(old, job)
         claim = Claim(host.name, ready.ticket, ready.origin, on_trial, ran, why, outcome)
         if draft := job.run.from_draft:
             age, behind = self._state.clock.now - draft.at, ran - draft.proposal.ran_seconds
             claim = replace(claim, behind=max(0.0, behind), draft=draft.proposal, draft_age=max(0.0, age))
         elif old and on_trial:
             claim = replace(claim, behind=max(0.0, old.since - job.unsaved_since))
+        holdings = (each.holdings[job.id] for each in self._state.present.get(job.id, ()) if each.in_touch)
+        job.run.weighed = {each for holding in holdings for each in (*holding.copies, *holding.in_memory)}
         self._state.change(job, claim)
 
 

@@ -14,7 +14,7 @@ from tidepool.model.line import seen_by
 from tidepool.model.reasons import Reason
 from tidepool.model.site_messages import Skip
 from tidepool.site.copies.keeper import Keeper
-from tidepool.site.copies.rescue import left_behind
+from tidepool.site.copies.origins import left_behind
 from tidepool.site.copies.save import Capture, SavePhase
 from tidepool.site.fleet import Host
 from tidepool.site.job import Job
@@ -48,13 +48,19 @@ class Returns:
     def holds_up(self, job: Job, runner: Host, instance: InstanceReport | None) -> bool:
         """Whether nothing else is to be done about the job's run just now."""
         is_alive = runner.in_touch and instance is not None and instance.ending is None
-        if runner.is_erased_now or not is_alive:
-            self._keep_draft(job, runner)
+        self._keep_draft(job)
         if runner.in_touch and runner.is_leaving and instance and (is_alive or left_behind(job, instance)):
             return self._sees_off(job, runner, instance)
         if is_alive or (instance and instance.ending and instance.ending.output):
             return False  # it runs, or its own end has been handed in
-        if runner.in_touch and not runner.is_leaving and (parked := parked_on(job, runner)):
+        goes_for_good = runner.is_leaving and not (runner.back_in or instance)
+        if (
+            runner.in_touch
+            and (goes_for_good or not runner.is_leaving)
+            and (parked := parked_on(job, runner))
+        ):
+            if goes_for_good and self._state.sources(job, parked.checkpoint) == [runner]:
+                self._ask_to_stay(job, runner)
             return self._takes_up(job, runner, parked)
         awaited = self._awaited(job, runner, instance)
         if awaited:
@@ -120,10 +126,10 @@ class Returns:
             job.save.give_up()
         job.save.runner_is_well()
 
-    def _keep_draft(self, job: Job, runner: Host) -> None:
-        """A peer that leaves would take it along, when the runner's own disk will have nothing later."""
+    def _keep_draft(self, job: Job) -> None:
+        """A peer that leaves would take it along, and nobody knows yet whether a later one will be parked."""
         draft = job.record.draft
-        for host in self._state.sources(job, draft) if draft and not runner.back_in else ():
+        for host in self._state.sources(job, draft) if draft else ():
             if draft and host.back_in and not (host.has_copy(job.id, draft) or job.only_lends(host, draft)):
                 self._state.order(host, Persist(job.id, draft))
 

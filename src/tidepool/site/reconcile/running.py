@@ -1,15 +1,13 @@
-"""The run of a job that has a runner: healthy, moving, ended, or gone silent."""
+"""The run of a job that has a runner or a trial: healthy, moving, ended, or gone silent."""
 
 from tidepool.model.growth import grown_to
 from tidepool.model.host_messages import Ask, InstanceReport, Phase
 from tidepool.model.job import Cause, Ending, JobState, Placement
 from tidepool.model.platforms import ANYWHERE, Platform
 from tidepool.model.reasons import Reason
-from tidepool.model.site_messages import End, Grow, SaveAnswer
+from tidepool.model.site_messages import End, Grow
 from tidepool.site.copies.keeper import Keeper
-from tidepool.site.copies.origins import awaits_trial, newest_draft
-from tidepool.site.copies.rescue import note_halted, rescue
-from tidepool.site.copies.save import Asked
+from tidepool.site.copies.origins import left_behind
 from tidepool.site.copies.saving import Saving
 from tidepool.site.fleet import Host
 from tidepool.site.job import Job, RunPhase
@@ -29,8 +27,10 @@ from tidepool.site.reconcile.moves import (
     stops_soon,
     wanted_move,
 )
+from tidepool.site.reconcile.rescue import Rescue, resumes_after
 from tidepool.site.reconcile.restoring import Restoring
 from tidepool.site.reconcile.returns import Returns, parked_on
+from tidepool.site.reconcile.trials import Trials
 from tidepool.site.services.detector import Verdict
 from tidepool.site.state import CampusState
 
@@ -52,77 +52,83 @@ class Running:
         self._keeper = keeper
         self._results = results
         self._returns = Returns(state, keeper)
+        self._rescue = Rescue(state, keeper, candidates, restoring)
+        self._trials = Trials(state, saving, restoring, self._rescue)
 
     def step(self, job: Job, placement: Placement, runner: Host) -> None:
-        instance = job.instance_of(placement, runner)
-        ending = instance.ending if instance else None
-        job.run.note_runner(runner, instance is not None, self._state.clock.now)
+        """`runner` has the top of the job's line, be that a trial (rule 18)."""
+        state, instance = self._state, job.instance_of(placement, runner)
+        job.run.note_runner(runner, instance is not None, state.clock.now)
         job.run.platform = None
-        asked = None if self._state.is_alone else requests.follow_request(job, self._state.clock.now)
+        requests.follow_request(state, job)
+        if job.trial and self._trials.is_overtaken(job, job.trial, runner, instance):
+            return
         if self._returns.holds_up(job, runner, instance):
             self._restoring.enter(job, RunPhase.GRACE)
-            return
-        if runner.in_touch and instance and not ending:
-            if job.spec.snapshots and instance.phase is not Phase.FINISHING:
-                job.run.platform = _platform_of_next_save(job, placement, runner)
-            needs = instance.grown and grown_to(job.record.needs, job.spec, instance.grown)
-            if self._state.is_alone:
-                self._restoring.enter(job, RunPhase.SPECULATIVE)
-                self._saving.keep_drafts(job, placement.epoch, runner, instance)
-            elif needs and needs != job.record.needs:
-                self._state.change(job, Grow(placement.epoch, needs))
-            elif asked and requests.is_met(job, asked):
-                self._state.change(job, SaveAnswer(is_saved=True))
-            elif asked and self._gives_up(job, asked, runner, instance):
-                self._state.change(job, SaveAnswer(is_saved=False))
-            else:
-                self._run(job, placement, runner, instance)
-            return
-        job.run.move_after = job.run.leaves_for = None
-        job.run.is_moving = job.run.seeks_cores = False
-        if not asked and self._resumes_from_draft(job, runner, ending):
-            return
-        if not (ending and ending.outcome.is_success) and rescue(self._state, self._keeper, job, runner):
-            self._restoring.enter(job, RunPhase.RESCUING)
-        elif (
-            instance
-            and ending
-            and (ending.output or not (parked_on(job, runner) or self._goes_untold(job, runner, ending)))
-        ):
-            self._end(job, placement, runner, instance, ending)
-        elif asked and self._state.detector.verdict(runner) is not Verdict.UNKNOWN:
-            if not job.changing:  # a rescue that came to nothing may have named new holders
-                self._state.change(job, SaveAnswer(requests.is_met(job, asked)))
+        elif job.trial and self._trials.is_unheard(job, runner):
+            self._restoring.enter(job, RunPhase.SPECULATIVE)
+        elif runner.in_touch and instance and not instance.ending:
+            self._step_alive(job, placement, runner, instance)
         else:
+            job.run.move_after = job.run.leaves_for = None
+            job.run.is_moving = job.run.seeks_cores = False
+            if job.trial:
+                self._trials.replace(job, job.trial, runner, instance)
+            else:
+                self._step_lost(job, placement, runner, instance)
+            requests.answer_unless_rescued(state, job, runner)
+
+    def _step_alive(self, job: Job, placement: Placement, runner: Host, instance: InstanceReport) -> None:
+        state = self._state
+        if job.spec.snapshots and instance.phase is not Phase.FINISHING:
+            job.run.platform = _platform_of_next_save(job, placement, runner)
+        needs = instance.grown and grown_to(job.record.needs, job.spec, instance.grown)
+        if needs and needs != job.record.needs and not state.is_alone:
+            state.change(job, Grow(placement.epoch, needs))
+        elif requests.answers(state, self._saving, job, runner, instance):
+            pass
+        elif job.trial:
+            self._trials.run(job, job.trial, runner, instance)
+        elif state.is_alone:
+            self._restoring.enter(job, RunPhase.SPECULATIVE)
+            self._saving.keep_drafts(job, placement.epoch, runner, instance)
+        else:
+            self._run(job, placement, runner, instance)
+
+    def _step_lost(
+        self, job: Job, placement: Placement, runner: Host, instance: InstanceReport | None
+    ) -> None:
+        """An end that the ledger is told of closes the epoch, and so discards the drafts."""
+        state, ending = self._state, instance.ending if instance else None
+        verdict = state.detector.verdict(runner)
+        if ending and ending.outcome.is_success:
+            pass
+        elif (ending and ending.output) or self._may_be_at_work(job, runner, verdict):
+            if self._rescue.saves_first(job, runner):
+                self._restoring.enter(job, RunPhase.RESCUING)
+                return
+        elif self._rescue.keeps_work(
+            job, runner, resumes_after(job, ending), is_dead=bool(ending) or verdict is not Verdict.SUSPECT
+        ):
+            return
+        if instance and ending and (ending.output or not self._goes_untold(job, runner, instance, ending)):
+            self._end(job, placement, runner, instance, ending)
+        elif not (verdict is not Verdict.UNKNOWN and requests.answer(state, job)):
             self._replace(job, runner)
 
-    def _goes_untold(self, job: Job, runner: Host, ending: Ending) -> bool:
-        """An end that the ledger is told of closes the epoch, and so discards the draft."""
-        state = self._state
-        return ending.outcome.cause is Cause.LOST and (state.is_alone or awaits_trial(state, job, runner))
+    def _goes_untold(self, job: Job, runner: Host, instance: InstanceReport, ending: Ending) -> bool:
+        """There is nobody to tell, or its host may yet turn up with a last capture."""
+        is_silent = not (runner.in_touch or runner.is_known_gone)
+        may_turn_up = is_silent and (left_behind(job, instance) or instance.draft)
+        is_lost = ending.outcome.cause is Cause.LOST
+        return bool(parked_on(job, runner) or (is_lost and (self._state.is_alone or may_turn_up)))
 
-    def _resumes_from_draft(self, job: Job, runner: Host, ending: Ending | None) -> bool:
-        """Unless its host has ended it for more than leaving the pool, which the ledger must learn."""
-        state, verdict = self._state, self._state.detector.verdict(runner)
-        is_for_more = ending and (ending.outcome.cause is not Cause.LOST or runner.state.is_lent)
-        if ending and is_for_more and not self._goes_untold(job, runner, ending):
-            return False
-        if verdict is Verdict.UNKNOWN or self._may_be_a_clone(job, runner, verdict):
-            return False
-        draft = newest_draft(state, job, runner)
-        return self._restoring.resume(
-            job, runner, draft, is_dead=bool(ending) or verdict is not Verdict.SUSPECT
-        )
+    def _may_be_at_work(self, job: Job, runner: Host, verdict: Verdict) -> bool:
+        return verdict is Verdict.UNKNOWN or self._may_be_a_clone(job, runner, verdict)
 
     def _may_be_a_clone(self, job: Job, runner: Host, verdict: Verdict) -> bool:
         is_unmet = verdict is Verdict.ALIVE and job.run.started_at is None and job.record.lost_at is None
         return is_unmet and self._state.detector.may_have_twin(runner)
-
-    def _gives_up(self, job: Job, asked: Asked, runner: Host, instance: InstanceReport) -> bool:
-        """Its latest draft is then the best that can be saved."""
-        if not requests.is_overdue(job, asked, instance, self._state):
-            return False
-        return not (asked.try_draft() and self._saving.save_draft(job, runner))
 
     def _run(self, job: Job, placement: Placement, runner: Host, instance: InstanceReport) -> None:
         state, saved = self._state, job.record.saved
@@ -153,7 +159,7 @@ class Running:
             self._candidates.abandon(job)
         elif move.is_forced:
             job.run.move_after = move.saved_after
-            if rescue(self._state, self._keeper, job, runner) or self._restoring.move(job, runner, move):
+            if self._rescue.saves_first(job, runner) or self._restoring.move(job, runner, move):
                 return
         elif job.save.capture:  # the next may always be waiting, so the move cannot begin between two
             job.run.move_after = move.saved_after
@@ -186,7 +192,7 @@ class Running:
             state.note(job, JobState.RESTORING, *reasons.resuming(runner))
             return
         if is_at_work and job.is_halted_on(runner):
-            note_halted(state, job, runner)
+            state.note(job, JobState.RESTORING, *reasons.rescuing(job, runner))
             return
         link = self._saving.held_up_by(job) or self._results.held_up_by(job)
         why = reasons.why_unsaved(job, runner, None if has_ended else instance, link, state)

@@ -6,63 +6,64 @@ that it lacks, within limits. So whichever of the two is further ahead keeps the
 
 from math import inf
 
-from tidepool.model.host_messages import InstanceReport, Phase
-from tidepool.model.job import Cause, JobState, Placement, Trial
-from tidepool.model.line import placements_of, seen_by, trials_of
-from tidepool.model.reasons import Reason
+from tidepool.model.host_messages import Discard, InstanceReport, Parked, Phase
+from tidepool.model.job import Cause, JobState, Outcome, Placement, Proposal, Trial
+from tidepool.model.line import left_out, placements_of, seen_by, trials_of
+from tidepool.model.reasons import HostReason, Reason, host_reason
 from tidepool.model.site_messages import Claim, Note
-from tidepool.site.copies.keeper import Keeper
-from tidepool.site.copies.origins import awaits_trial, newest_draft
-from tidepool.site.copies.rescue import rescue
-from tidepool.site.copies.save import Capture
-from tidepool.site.copies.saving import Saving
+from tidepool.site.copies.facts import with_receipts
+from tidepool.site.copies.origins import could_be_saved_from, is_walled_in
+from tidepool.site.copies.saving import Saving, find_draft
 from tidepool.site.fleet import Host
 from tidepool.site.job import Job, RunPhase
-from tidepool.site.reconcile import reasons, requests
+from tidepool.site.placement.disk import disk_that_no_host_lends
+from tidepool.site.reconcile import reasons
+from tidepool.site.reconcile.moves import move_from_cut_off, wanted_move
+from tidepool.site.reconcile.rescue import OF_HOSTS, Rescue, resumes_after
 from tidepool.site.reconcile.restoring import Restoring
-from tidepool.site.reconcile.returns import Returns, parked_on
+from tidepool.site.reconcile.returns import parked_on
 from tidepool.site.state import CampusState
 
 # Times the unsaved work, so a takeover costs at most 5% of a cut. Waiting only delays the trial's output.
 CUT_PATIENCE = 20
+LEAST_LEAD_SECONDS = 0.1
 PAUSE_SHARE = 0.1  # of the work that only a silent trial has
 
 
 class Trials:
-    def __init__(self, state: CampusState, saving: Saving, restoring: Restoring, keeper: Keeper) -> None:
+    """Only what a trial has that a runner has not. `running.py` does the rest for both."""
+
+    def __init__(self, state: CampusState, saving: Saving, restoring: Restoring, rescue: Rescue) -> None:
         self._state = state
         self._saving = saving
         self._restoring = restoring
-        self._keeper = keeper
-        self._returns = Returns(state, keeper)
+        self._rescue = rescue
 
-    def step(self, job: Job, trial: Trial, host: Host) -> None:
-        state, run = self._state, job.run
-        instance = job.instance_of(trial.placement, host)
-        run.note_runner(host, instance is not None, state.clock.now)
-        run.platform = run.move_after = run.leaves_for = None
+    def is_overtaken(self, job: Job, trial: Trial, host: Host, instance: InstanceReport | None) -> bool:
+        """If so, it is dropped."""
         below = placements_of(job.recorded)[:-1]
-        is_unheard = not host.has_told_of(job.id) if host.in_touch else state.detector.is_in_grace()
-        if run.heard_at == -inf and not (host.in_touch or host.is_known_gone):  # it may be yet to find us
-            is_unheard |= state.detector.is_excused(host, None, host)
         if any(self._is_back(job, each) for each in below) or self._is_unsound(job, trial, instance, below):
             self._drop(job, host)
-        elif ahead := next((each for each in below if self._is_parked_ahead(job, each)), None):
-            self._drop(job, host, f"{ahead.host} is back with later work.")
-        elif self._returns.holds_up(job, host, instance):
-            self._restoring.enter(job, RunPhase.GRACE)
-        elif is_unheard:
-            self._restoring.enter(job, RunPhase.SPECULATIVE)
-            state.clock.again_in(state.tuning.retry_seconds)
+        elif ahead := next((each for each in below if self._has_left_more(job, each)), None):
+            self._drop(job, host, f"Later work from {ahead.host} has turned up.")
         else:
-            rivals = [
-                each for each in self._silent(job, below) if not self._outruns(job, each, host, instance)
-            ]
-            run.may_be_adopted = not rivals
-            if host.in_touch and instance and not instance.ending:
-                self._run(job, trial, host, instance, rivals[0] if rivals else None)
-            else:
-                self._replace(job, trial, host, instance)
+            return False
+        return True
+
+    def is_unheard(self, job: Job, host: Host) -> bool:
+        state = self._state
+        is_unheard = not host.has_told_of(job.id) if host.in_touch else state.detector.is_in_grace()
+        if job.run.heard_at == -inf and not (host.in_touch or host.is_known_gone):  # it may be yet to find us
+            is_unheard |= state.detector.is_excused(host, None, host)
+        if is_unheard:
+            state.clock.again_in(state.tuning.retry_seconds)
+        return is_unheard
+
+    def _rival(self, job: Job, host: Host, instance: InstanceReport | None) -> Host | None:
+        silent = self._silent(job, placements_of(job.recorded)[:-1])
+        rival = next((each for each in silent if not self._outruns(job, each, host, instance)), None)
+        job.run.may_be_adopted = rival is None
+        return rival
 
     def _is_back(self, job: Job, placement: Placement) -> bool:
         """An instance below the trial is at work, or has an end of its own to hand in."""
@@ -70,16 +71,25 @@ class Trials:
         instance = job.instance_of(placement, host) if host.in_touch else None
         if instance is None or instance.ending is None:
             return instance is not None
-        return placement == job.recorded.runner and instance.ending.outcome.cause is not Cause.LOST
+        return placement == job.recorded.runner and instance.ending.outcome.cause not in OF_HOSTS
 
-    def _is_parked_ahead(self, job: Job, placement: Placement) -> bool:
-        """An instance below the trial left more work on its host's disk than the line has done since."""
+    def _has_left_more(self, job: Job, placement: Placement) -> bool:
+        """A capture of an instance below has come into reach, with more work than the line has done."""
         state, host = self._state, self._state.fleet.hosts[placement.host]
-        parked = parked_on(job, host, placement.epoch) if host.in_touch and not host.is_leaving else None
-        if parked is None or parked.checkpoint in job.recorded.drafts:
-            return False
+        seen, instance = seen_by(job.recorded, placement.epoch), job.instance_of(placement, host)
+        left: list[Parked | Proposal | None] = [
+            None if host.is_leaving else parked_on(job, host, placement.epoch),
+            seen.draft_proposal,
+            *((instance.proposal, instance.draft) if instance else ()),
+        ]
         done = job.record.ran_seconds + state.clock.now - (job.run.started_at or state.clock.now)
-        return seen_by(job.recorded, placement.epoch).ran_seconds + parked.ran_seconds > done
+        return not host.is_revoked and any(
+            each.checkpoint.epoch == placement.epoch
+            and seen.ran_seconds + each.ran_seconds > done + LEAST_LEAD_SECONDS
+            and not (each.checkpoint in job.run.weighed or job.recorded.has_outlived(each.checkpoint))
+            and state.sources(job, each.checkpoint)
+            for each in filter(None, left)
+        )
 
     def _is_unsound(
         self, job: Job, trial: Trial, instance: InstanceReport | None, below: list[Placement]
@@ -87,7 +97,7 @@ class Trials:
         """No ledger would adopt it: an old leader forgot its origin, or it has a revoked host's work."""
         if instance and instance.origin != trial.origin:
             return True
-        hosts = self._state.named(each.host for each in below)
+        hosts = self._state.named(each.host for each in (*below, *left_out(job.recorded)))
         return trial.origin != job.record.checkpoint and any(host.is_revoked for host in hosts)
 
     def _silent(self, job: Job, below: list[Placement]) -> list[Host]:
@@ -95,10 +105,10 @@ class Trials:
 
         def may_return(host: Host, epoch: int) -> bool:
             parked = parked_on(job, host, epoch) if host.is_leaving or not host.in_touch else None
-            is_parked = parked is not None and parked.checkpoint not in job.recorded.drafts
+            is_parked = parked is not None and all(each.origin != parked.checkpoint for each in trials)
             return is_parked or not (host.is_known_gone or host.has_told_of(job.id))
 
-        hosts = self._state.fleet.hosts
+        hosts, trials = self._state.fleet.hosts, trials_of(job.recorded)
         return [hosts[each.host] for each in below if may_return(hosts[each.host], each.epoch)]
 
     def _outruns(self, job: Job, lost: Host, host: Host, instance: InstanceReport | None) -> bool:
@@ -123,26 +133,54 @@ class Trials:
         patience = min(CUT_PATIENCE * unsaved, state.tuning.oldest_save_seconds)
         return unsaved > state.tuning.usual_trial_seconds and not state.clock.reached(since + patience)
 
-    def _run(self, job: Job, trial: Trial, host: Host, instance: InstanceReport, rival: Host | None) -> None:
-        state = self._state
+    def run(self, job: Job, trial: Trial, host: Host, instance: InstanceReport) -> None:
+        state, run, rival = self._state, job.run, self._rival(job, host, instance)
         self._restoring.enter(job, RunPhase.SPECULATIVE)
         is_from_saved = trial.origin == job.record.checkpoint
-        only_drafts = rival is not None and host.knows_lines and self._outwaits_cut(job, host)
-        if only_drafts != job.run.only_drafts:
-            job.run.only_drafts = only_drafts
+        # Without the vault, its host can neither make a capture that could be saved nor hand in an end.
+        is_stuck = host.cut_off_since < inf and not is_from_saved and not self._can_save_origin(job, host)
+        only_drafts = host.knows_lines and (is_stuck or (rival is not None and self._outwaits_cut(job, host)))
+        if only_drafts != run.only_drafts:
+            run.only_drafts = only_drafts
             self._saving.begin_again(job)
-        if state.is_alone or job.run.only_drafts:
+            job.greeted_by += (host,)
+            state.mark(job)
+        self._move(job, host, instance)
+        if state.is_alone or run.only_drafts:
             self._saving.keep_drafts(job, trial.placement.epoch, host, instance)
         elif is_from_saved and not rival:
             lost = job.recorded.runner and state.fleet.hosts[job.recorded.runner.host]
-            why = reasons.fate_of(lost) if lost else ""
+            why = reasons.fate_of(lost, job) if lost else ""
             state.change(
                 job, Claim(host.name, instance.ticket, trial.origin, False, trial.replaced_seconds, why)
             )
         elif not is_from_saved and not self._save(job, trial, host, instance):
-            job.run.failed_trials += 1
-            self._drop(job, host)
+            run.failed_trials.add(instance.ticket)
+            self._drop(job, host, f"Its trial on {host.name} could not be saved.")
         state.note(job, JobState.RESTORING, *reasons.on_trial(rival, host, is_from_saved))
+
+    def _can_save_origin(self, job: Job, host: Host) -> bool:
+        find_draft(self._state, job, job.instance_on(host))
+        return any(with_receipts(job, each.proposal, host) for each in job.save.captures)
+
+    def _move(self, job: Job, host: Host, instance: InstanceReport) -> None:
+        """Most are adopted by the save that a move begins with. One that makes only drafts leaves by one."""
+        state, run, has_ended = self._state, job.run, instance.phase is Phase.FINISHING
+        move = None
+        if run.only_drafts and not state.is_alone:
+            move = move_from_cut_off(job, host, has_ended, state)
+            move = move or (None if has_ended else wanted_move(job, host, state))
+        move = self._restoring.find_slot(job, move)
+        run.move_after = move.saved_after if move else None
+        if move is None:
+            return
+        draft = job.save.known(job.record.draft)
+        is_out = draft and any(each is not host for each in state.sources(job, draft.proposal.checkpoint))
+        is_fresh = draft and is_out and (draft.proposal.end or draft.at >= move.saved_after)
+        if is_fresh or (move.is_forced and state.clock.reached(move.saved_after + state.tuning.move_seconds)):
+            run.left_for = move.why
+            state.order(host, Discard(job.id, instance.ticket))
+            state.clock.again_in(state.tuning.retry_seconds)
 
     def _save(self, job: Job, trial: Trial, host: Host, instance: InstanceReport) -> bool:
         """Saves the line as soon as it can, with drafts meanwhile. False if that is not worth waiting for."""
@@ -151,59 +189,55 @@ class Trials:
         save.want(state.clock.now)
         saving.take(job, host, instance)
         if capture := save.capture:
-            is_savable = saving.advance(job, capture, host)
-            is_savable &= state.clock.reached(job.run.unreached_at + state.tuning.stay_seconds)
+            is_savable = saving.advance(job, capture, host) and not is_walled_in(state, job)
             wants_capture = not job.changing and saving.wants_newer(job, capture)
         else:
             wants_capture = not saving.waits_for_repair(job, host)
             is_savable = wants_capture and is_at_work and not instance.trouble
         if wants_capture and is_at_work:
-            saving.order_next(job, trial.placement.epoch, host, 0, at_once=bool(capture or not trial.draft))
-        asked = requests.follow_request(job, state.clock.now)
+            at_once = bool(capture or job.is_save_urgent or not (trial.draft or trial.skipped))
+            saving.order_next(job, trial.placement.epoch, host, 0, at_once=at_once)
         if job.changing or state.detector.is_in_grace():
             return True
-        return self._is_worth_keeping(job, trial, is_savable) and not (
-            asked and requests.is_overdue(job, asked, instance, state)
+        is_futile = not is_savable and bool(
+            instance.phase is Phase.FINISHING
+            or is_walled_in(state, job)
+            or not could_be_saved_from(state, job, host)
+            or (capture and disk_that_no_host_lends(job, capture.proposal, state))
         )
+        return self._is_worth_keeping(job, is_futile)
 
-    def _is_worth_keeping(self, job: Job, trial: Trial, is_savable: bool) -> bool:
-        """A line that cannot be saved can never end. It is awaited as long as its work would take again."""
+    def _is_worth_keeping(self, job: Job, is_futile: bool) -> bool:
+        """A line that cannot be saved can never end. It is awaited as long as its work would take again.
+
+        That time does not count while it works, and holders may only be away or full.
+        """
         state, run = self._state, job.run
-        work = trial.ran_before - job.saved_seconds + state.clock.now - (run.started_at or state.clock.now)
-        patience = max(work, state.tuning.stay_seconds)
-        run.unsavable_at = inf if is_savable else min(run.unsavable_at, state.clock.now + patience)
+        patience = max(job.unsaved_seconds(state.clock.now), state.tuning.stay_seconds)
+        run.unsavable_at = min(run.unsavable_at, state.clock.now + patience) if is_futile else inf
         return not state.clock.reached(run.unsavable_at)
 
-    def _replace(self, job: Job, trial: Trial, host: Host, instance: InstanceReport | None) -> None:
+    def replace(self, job: Job, trial: Trial, host: Host, instance: InstanceReport | None) -> None:
         """What it captured is resumed from or saved, as a lost runner's would be."""
         state, ending = self._state, instance.ending if instance else None
-        has_failed = bool(ending and host.state.is_lent)
-        if has_failed:
+        self._rival(job, host, instance)
+        if ending and _has_failed(ending.outcome) and trial.placement.ticket not in job.run.failed_trials:
+            job.run.failed_trials.add(trial.placement.ticket)
             state.health.back_off(job, host, state.tuning.recheck_seconds)
-        draft = None if has_failed else newest_draft(state, job, host)
-        is_own = draft is not None and draft.proposal.checkpoint.epoch == trial.placement.epoch
         is_dead = host.in_touch or host.is_known_gone
-        if is_own and self._restoring.resume(job, host, draft, is_dead=is_dead):
-            return
-        if (is_own or (has_failed and (trial.draft or job.save.capture))) and rescue(
-            state, self._keeper, job, host
-        ):
-            self._restoring.enter(job, RunPhase.RESCUING)
-        elif is_own and (
-            job.run.may_try(is_alone=True) if state.is_alone else awaits_trial(state, job, host)
-        ):
-            self._restoring.wait(job, is_dead=False)
-        elif not is_dead and self._may_be_paused(job, trial, host, draft):
+        if self._rescue.keeps_work(job, host, resumes_after(job, ending), is_dead=is_dead):
+            pass
+        elif not is_dead and self._may_be_paused(job, trial, host):
             self._restoring.enter(job, RunPhase.GRACE)
         else:
-            job.run.failed_trials += has_failed
             self._drop(job, host)
 
-    def _may_be_paused(self, job: Job, trial: Trial, host: Host, draft: Capture | None) -> bool:
+    def _may_be_paused(self, job: Job, trial: Trial, host: Host) -> bool:
         """Nothing can run beside a silent trial without closing it, so it is worth a part of its work."""
-        state = self._state
-        work = trial.ran_before - job.saved_seconds + host.since - (job.run.started_at or host.since)
-        at_stake = work - (job.work_in(draft) if draft else 0.0)
+        state, draft = self._state, job.record.draft
+        at_stake = host.since - (job.run.started_at or host.since)
+        if not (draft and draft == trial.origin and state.sources(job, draft)):
+            at_stake += trial.ran_before - job.saved_seconds
         return not state.clock.reached(host.since + min(PAUSE_SHARE * at_stake, state.tuning.pause_seconds))
 
     def _drop(self, job: Job, host: Host, why: str = "") -> None:
@@ -213,6 +247,14 @@ class Trials:
             note = Note(JobState.RUNNING, "", void_trial=True)
         else:
             reason = why or f"Its trial start on {host.name} was lost."
-            note = Note(JobState.RESTORING, reason, void_trial=True, code=Reason.TRIAL_LOST)
+            note = Note(
+                JobState.RESTORING, reason, True, Reason.TRIAL_LOST, is_cut_off=self._state.is_cut_off(job)
+            )
         if not job.changing:
             self._state.change(job, note)
+
+
+def _has_failed(outcome: Outcome) -> bool:
+    """By what its host said then, and not by whether that is lent now."""
+    code = host_reason(outcome.detail_code, outcome.detail)
+    return outcome.cause is not Cause.LOST or code == HostReason.TRIAL_FAILED

@@ -160,7 +160,7 @@ class Changes:
                     raise RefusedError("no export is wanted")
                 return self._exports.take(record, action)
             case Grow():
-                _runner_of(record, action.epoch)
+                _on_the_line(record, action.epoch)
                 needs = grown_to(record.needs, spec, action.needs)
                 return replace(record, version=record.version + 1, needs=needs)
             case SaveAnswer():
@@ -199,7 +199,7 @@ class Changes:
             replace(each, draft_proposal=kept(each.draft_proposal))
             for each in takewhile(is_allowed, new.trials)
         ]
-        new = line.with_trials(new, tuple(trials[: line.MOST_TRIALS]))
+        new = line.shortened(line.with_trials(new, tuple(trials)))
         return replace(new, version=record.version + 1, draft_proposal=kept(new.draft_proposal))
 
     def _abridged(self, record: JobRecord, proposal: Proposal) -> Proposal | None:
@@ -255,6 +255,7 @@ class Changes:
             reason="",
             reason_code="",
             lost_at=None,
+            is_cut_off=False,
             draft=None,
             drafted_at=None,
             draft_proposal=None,
@@ -283,7 +284,7 @@ class Changes:
             save_request=record.pending_save,
         )
         if line.is_only_trial_from(record, proposal.checkpoint):
-            new = replace(new, state=record.state, lost_at=record.lost_at)
+            new = replace(new, state=record.state, lost_at=record.lost_at, is_cut_off=record.is_cut_off)
         else:
             new = line.with_trials(new, ())
         if growth and growth > self._storage.quota_left(record.user):
@@ -294,8 +295,8 @@ class Changes:
         if record.trial is None or record.trial.ticket != ticket:
             raise RefusedError("that ticket is not the job's latest trial")
         if line.trials_of(record)[-1].origin != record.checkpoint:
-            for placement in line.placements_of(record):  # a revoked host's work is not taken
-                self._host(placement.host)
+            for placement in (*line.placements_of(record), *line.left_out(record)):
+                self._host(placement.host)  # a revoked host's work is not taken
         return replace(transitions.adopted(record), campus=self._host(record.trial.host).campus)
 
     def _claim(self, record: JobRecord, spec: JobSpec, claim: Claim) -> JobRecord:
@@ -322,9 +323,7 @@ class Changes:
         if claim.on_trial:
             trial = claim.trial(placement)
             new = line.with_trial(record, trial, draft, self._clock.wall - claim.draft_age)
-            if len(new.trials) > line.MOST_TRIALS:
-                raise RefusedError("the job has too many trials")
-            return replace(new, version=version)
+            return replace(line.shortened(new), version=version)
         state = JobState.FINISHING if record.saved and record.saved.end else JobState.RUNNING
         return replace(
             transitions.closed(record, state, ""),
@@ -513,12 +512,19 @@ def _note(record: JobRecord, note: Note, wall: float) -> JobRecord:
         raise RefusedError(f"the job cannot be said to be {note.state}")
     seeks_host = note.state in (JobState.RESTORING, JobState.STRANDED) and note.code != Reason.RESUMING
     is_lost = note.lost_seconds is not None or seeks_host
+    lost_at = wall - (note.lost_seconds or 0.0)
+    noted = line.without_top(record) if note.void_trial else record
+    if noted.trials:
+        *below, top = noted.trials
+        top = replace(top, lost_at=None if note.code == Reason.ON_TRIAL else top.lost_at or lost_at)
+        noted = replace(noted, trials=(*below, top))
     noted = replace(
-        line.without_top(record) if note.void_trial else record,
+        noted,
         state=JobState.FINISHING if end_is_saved and note.state is JobState.RUNNING else note.state,
         reason=transitions.clipped(note.reason),
         reason_code=note.code[:MAX_CODE],
-        lost_at=(record.lost_at or wall - (note.lost_seconds or 0.0)) if record.runner and is_lost else None,
+        lost_at=(record.lost_at or lost_at) if record.runner and is_lost else None,
+        is_cut_off=note.is_cut_off and record.runner is not None and is_lost,
     )
     if noted == record:
         raise RefusedError("the record already says so")  # or a corrected note would be repeated for ever
@@ -541,4 +547,6 @@ def _account(old: JobRecord, new: JobRecord, action: Action) -> tuple[str, Outco
         return endings.describe(action.ending.outcome, old), action.ending.outcome
     if isinstance(action, HandBack):
         return "its host was lost", None
-    return (action.why if isinstance(action, Claim) else new.reason), None
+    if isinstance(action, Claim):
+        return action.why, None
+    return new.reason, None

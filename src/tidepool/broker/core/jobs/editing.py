@@ -15,7 +15,6 @@ from tidepool.broker.core.jobs.records import Jobs
 from tidepool.broker.core.old_brokers import OldBrokers
 from tidepool.broker.core.outbox import Outbox
 from tidepool.broker.core.placement.directory import Directory
-from tidepool.broker.core.settings import Clock
 from tidepool.model import limits
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import JobId, UserName
@@ -33,14 +32,12 @@ class Editor:
         histories: Histories,
         directory: Directory,
         old_brokers: OldBrokers,
-        clock: Clock,
     ) -> None:
         self._outbox = outbox
         self._jobs = jobs
         self._histories = histories
         self._directory = directory
         self._old_brokers = old_brokers
-        self._clock = clock
 
     def edit(self, user: UserName, job: JobId, request: EditRequest) -> Affected:
         family, record = self._jobs.owned(user, job)
@@ -139,11 +136,7 @@ class Editor:
                 )
 
     def _ran(self, record: JobRecord) -> float:
-        if record.runner is None:
-            return record.ran_seconds - record.shared_seconds
-        started = (each.started_at for each in self._histories.of(record.id) if each.epoch == record.epoch)
-        until = record.lost_at or self._clock.wall
-        return record.ran_seconds - record.shared_seconds + max(until - next(started, until), 0.0)
+        return self._histories.seconds_run(record) - record.shared_seconds
 
 
 def _unfinished(family: Family) -> list[JobRecord]:

@@ -14,7 +14,8 @@ from tidepool.broker.core.settings import Clock
 from tidepool.model.ids import HostName, JobId
 from tidepool.model.job import Cause, Checkpoint, JobRecord, JobState, Outcome, Placement, Trial
 from tidepool.model.limits import MAX_HISTORY
-from tidepool.model.line import placements_of, seen_by, trials_of
+from tidepool.model.line import left_out, placements_of, saved_seconds, seen_by, trials_of
+from tidepool.model.reasons import Reason
 from tidepool.model.views import InstanceView
 
 MAX_HISTORY_BYTES = 256 << 10
@@ -48,6 +49,20 @@ class Histories:
             replace(each, lost_at=record.lost_at) if each.epoch == lost else each for each in instances
         )
 
+    def seconds_run(self, record: JobRecord) -> float:
+        """By the top of its line, with all the work that that started from (rule 18)."""
+        top = trials_of(record)[-1] if record.trial else None
+        placement = top.placement if top else record.runner
+        if placement is None:
+            return record.ran_seconds
+        until = (top.lost_at if top else record.stopped_at) or self._clock.wall
+        started = (each.started_at for each in self.of(record.id) if each.epoch == placement.epoch)
+        return (top.ran_before if top else record.ran_seconds) + max(until - next(started, until), 0.0)
+
+    def seconds_on_trial(self, record: JobRecord) -> float:
+        """The work of its line that is not saved."""
+        return max(0.0, self.seconds_run(record) - saved_seconds(record)) if record.trial else 0.0
+
     def killed_on(self, record: JobRecord) -> list[HostName]:
         """The record's faults that were kills, with no save since. An exit may have kept older ones."""
         if not record.faults:
@@ -67,9 +82,13 @@ class Histories:
         number = new.saved.checkpoint.number if new.saved else 0
         placed, trials = placements_of(old), trials_of(old)
         is_adoption = new.runner is not None and new.runner == old.trial
-        heirs = dict(zip(reversed(placed[:-1]), reversed(trials), strict=False)) if is_adoption else {}
+        heirs = dict(zip(reversed(placed[:-1]), reversed(trials), strict=False))
+        if not is_adoption:  # a long line's first trial is written with those that it leaves out
+            ends = {trials[0].placement, *left_out(new)} if trials and left_out(new) else set()
+            heirs = {each: heir for each, heir in heirs.items() if each in ends}
         for placement in placed:
-            if not (new.has_closed(placement.epoch) and placement.epoch in instances):
+            is_over = new.has_closed(placement.epoch) or placement in heirs
+            if not (is_over and placement.epoch in instances) or instances[placement.epoch].ended_at:
                 continue
             ended = replace(instances[placement.epoch], ended_at=self._clock.wall, saved_checkpoint=number)
             heir = heirs.get(placement)
@@ -80,8 +99,11 @@ class Histories:
             elif placement is old.runner:
                 ended = self._ended(ended, old, new, why, outcome, ran)
             else:
-                ended = replace(ended, ended="its trial start was not needed")
+                ended = self._discarded(ended, old, new, why)
             instances[placement.epoch] = ended
+        for placement in (*placed, *left_out(old)) if is_adoption else ():
+            if placement.epoch in instances and (placement in heirs or placement in left_out(old)):
+                instances[placement.epoch] = replace(instances[placement.epoch], on_trial=False)
         on_trial = {each.placement: each for each in trials_of(new)}
         for placement in placements_of(new):
             started = instances.get(placement.epoch) or self._started(placement, on_trial.get(placement), new)
@@ -112,6 +134,15 @@ class Histories:
             return replace(ended, ended=clipped(f"its host was lost; then: {why}"))
         return replace(ended, ended=clipped(why))
 
+    def _discarded(self, ended: InstanceView, old: JobRecord, new: JobRecord, why: str) -> InstanceView:
+        """A trial whose work will never count."""
+        if old.runner and new.runner == old.runner and new.reason_code != Reason.TRIAL_LOST:
+            return replace(ended, ended="its trial start was not needed")
+        trial = next(each for each in trials_of(old) if each.placement.epoch == ended.epoch)
+        ran = max(0.0, (trial.lost_at or self._clock.wall) - ended.started_at)
+        words = f"its trial was discarded: {why or 'another instance took over'}"
+        return replace(ended, ended=clipped(words), stopped_at=trial.lost_at, unsaved_seconds=ran)
+
     def _handed_on(
         self, ended: InstanceView, seen: JobRecord, heir: Trial, draft: Checkpoint
     ) -> InstanceView:
@@ -119,7 +150,6 @@ class Histories:
         stopped_at = (seen.drafted_at or self._clock.wall) + heir.behind
         return replace(
             ended,
-            on_trial=False,
             ended=heir.why,
             cause=heir.outcome.cause if heir.outcome else None,
             saved_checkpoint=draft.number,

@@ -18,6 +18,7 @@ from tidepool.broker.core.placement.dispatch import Dispatcher
 from tidepool.broker.core.settings import Clock
 from tidepool.model.ids import HostName, JobId, task_of
 from tidepool.model.job import CUT_SHORT, FINAL_STATES, JobRecord, JobState, ResourceUse
+from tidepool.model.line import seen_by, trials_of
 from tidepool.model.reasons import Reason
 from tidepool.model.spec import FILES, JobSpec, Resources
 from tidepool.model.units import format_duration
@@ -191,12 +192,12 @@ class Viewer:
             )
         return (
             self._with_runner(view, record, latest, submission.spec_of(task_of(record.id)))
-            if record.runner
+            if record.runner or record.trial
             else view
         )
 
     def _with_runner(self, view: JobView, record: JobRecord, runner: InstanceView, spec: JobSpec) -> JobView:
-        if record.lost_at is None:
+        if record.runner and record.lost_at is None:
             view = replace(view, host=runner.host, lab=runner.lab)
             if record.state is JobState.RUNNING and (share := self._directory.core_shares.get(runner.host)):
                 reason = f"{view.reason} {SHARES_CORES.format(share)}".strip()
@@ -206,9 +207,15 @@ class Viewer:
         if spec.resume_end or (record.saved and record.saved.end):
             return view
         safe_at = max(runner.started_at, record.saved.captured_at if record.saved else 0.0)
-        at_risk = max(0.0, (record.lost_at or self._clock.wall) - safe_at)
-        if record.draft and record.drafted_at:
-            view = replace(view, draft_age_seconds=max(0.0, self._clock.wall - record.drafted_at))
+        at_risk, top = max(0.0, (record.stopped_at or self._clock.wall) - safe_at), record
+        if record.trial:
+            # A trial from the save may yet give way to the runner. One from a draft has the runner's work.
+            is_beside = record.is_cut_off or trials_of(record)[0].origin == record.checkpoint
+            is_beside &= record.runner is not None
+            at_risk = max(at_risk * is_beside, self._histories.seconds_on_trial(record))
+            top = seen_by(record, record.trial.epoch)
+        if top.draft and top.drafted_at:
+            view = replace(view, draft_age_seconds=max(0.0, self._clock.wall - top.drafted_at))
         if record.saved:
             return replace(view, at_risk_seconds=at_risk)
         since = f" since {view.source}" if view.source else ""
