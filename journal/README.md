@@ -9,6 +9,7 @@ These are records of their time. [The manual](../README.md#the-manual) describes
 | Shape | [shape](shape.md) | A broker, a controller for each campus, and hosts that report states |
 | | [what-counts-as-saved](what-counts-as-saved.md) | Two holders, output with its checkpoint, and when a copy may go |
 | | [work-at-risk](work-at-risk.md) | Dating a safe point without comparing clocks |
+| | [furthest-work](furthest-work.md) | One rule for when a draft or a last capture is given up |
 | | [manual](manual.md) | How the manual is arranged, and which names stay on the wire |
 | | [simplifying-0.5](simplifying-0.5.md), [lines-of-0.6](lines-of-0.6.md) | Codes in place of words, three overworked names, and what a last reading found |
 | | [rooms](rooms.md) | Subfolders, the field's words, drills without safe points, and the quick tier |

@@ -39,6 +39,8 @@ def origins_of(state: CampusState, keeper: Keeper, job: Job, lost: Host) -> list
     """What the top of the job's line has left, the furthest first. The saved checkpoint comes after them."""
     if lost.is_revoked or not could_be_saved_from(state, job, lost):  # so its work would never count
         return []
+    if job.record.saved and job.record.saved.end:
+        return []
     instance = job.instance_of(job.record.runner, lost) if job.record.runner else None
     find_draft(state, job, instance)
     last = left_behind(job, instance) if instance and lost.in_touch else None
@@ -49,7 +51,7 @@ def origins_of(state: CampusState, keeper: Keeper, job: Job, lost: Host) -> list
         _weighed(state, keeper, job, capture, lost)
         for checkpoint, capture in captures.items()
         if checkpoint.epoch == job.record.epoch
-        and (checkpoint in job.record.drafts or checkpoint.number == job.record.next_number)
+        and (checkpoint in job.record.drafts or checkpoint.number >= job.record.next_number)
         and not disk_that_no_host_lends(job, capture.proposal, state)
     ]
     return sorted(origins, key=lambda each: -each.capture.proposal.checkpoint.number)
