@@ -63,7 +63,6 @@ def test_nor_with_reboots_and_shared_hosts(seed):
 def test_a_job_that_a_reclaim_finds_stopped_for_a_reboot_stays_stopped():
     result = run_seed(8200202, snapshots=True, reboots=True, cut_offs=True)
     assert not result.promise, result.how
-    assert result.reached["a reclaim found a job stopped for its last capture"]
 
 
 def test_an_end_may_be_resumed_from_its_draft_on_another_platform():

@@ -194,6 +194,7 @@ def test_a_reclaim_at_any_moment_of_a_reboot_of_all_repeats_nothing(seconds):
     pool.run(1)
     reboot_all(pool, job)
     assert repeated(pool, job, 600) == 0
+    assert pool.reached["a reclaim found a job stopped for its last capture"] or seconds != 1.05
 
 
 def test_a_job_that_ends_as_everything_reboots_does_not_run_again():
