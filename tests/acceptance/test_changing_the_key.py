@@ -18,6 +18,7 @@ from tidepool.net.addresses import split_address
 from tidepool.net.identity import Role
 from tidepool.net.tls import Credentials, unverified_context
 from tidepool.node.authority import new_key, public_key_of
+from tidepool.node.checked_file import read_checked, write_checked
 from tidepool.node.create import certify
 from tidepool.node.enrolment import RENEW_PATH, SERVERS_PATH, Renewal
 from tidepool.node.folder import Folder
@@ -183,3 +184,20 @@ def test_a_backup_from_before_two_new_keys_restores_under_the_last(up, has_old_f
     world.status(job, lambda view: view.saved_checkpoint > latest and view.state == "running")
     assert ways_in(world, backup) == set()
     world.finish(job)
+
+
+def test_a_host_that_knows_no_present_broker_learns_the_new_key_through_its_controller(up):
+    world, broker = up(), "broker1"
+    host = next(each.name for each in world.pool.nodes if each.role is Role.HOST)
+    world.pool.kill(host)
+    files = [path for path in world.node(host).rglob("*") if path.suffix in (".toml", ".txt", ".json")]
+    address = Folder.load(world.node(broker)).address
+    for path in (each for each in files if address in each.read_text()):  # as if the broker had moved
+        if path.name == "known.json":
+            known = read_checked(path, dict)
+            write_checked(path, known | {"brokers": []})
+        else:
+            path.write_text(path.read_text().replace(address, "127.0.0.1:1"))
+    rekey(world, broker)
+    world.pool.start(host)
+    world.until(lambda: trusts(world, host, broker))

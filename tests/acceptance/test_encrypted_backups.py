@@ -69,6 +69,7 @@ def test_a_change_of_key_after_an_unfinished_backup_keeps_the_last_whole_one(up,
     world.rotate(broker, backups)
     (backups / "latest").rename(backups / "previous")
     BackupFolder(backups / "latest", key=bytes(32)).prepare()  # all that a killed run has left
+    assert "the present key" in world.run("backup", "encrypt", key, "--replace", check=False).stderr
     world.run("backup", "encrypt", tmp_path / "new", "--replace")
     world.rotate(broker, backups)
 

@@ -79,8 +79,54 @@ def test_a_job_that_was_on_hold_at_the_backup_and_has_ended_since_may_lack_outpu
     save(pool, job := pool.running())
     pool.core.control.hold("ada", job)
     pool.flush()
-    restore(pool, list(pool.ledger.items()))
+    backup = list(pool.ledger.items())
+    pool.core.control.release("ada", job)
+    assert pool.open("north", 1) == [job] and not pool.claim(job, "north-a1") and not pool.end(job)
+    restore(pool, backup)
     assert pool.status(job).may_lack_end
+
+
+@pytest.mark.parametrize("was_away", [False, True])
+def test_a_first_save_that_no_controller_heard_of_does_not_pass_for_an_end(was_away):
+    pool = Pool()
+    job = pool.running()
+    pool.wait(1)
+    backup, stamp = list(pool.ledger.items()), pool.core.stamp()
+    save(pool, job)
+    pool.ledger = dict(_recovered(list(pool.ledger.items()), [], 0, backup))
+    pool.restart()
+    for campus in HOSTS:
+        hello = replace(hello_of(campus, stamp, []), lacks_list=False, was_away=was_away)
+        pool.core.sites.connect(f"{campus}-site", hello)
+    pool.core.trust.hear_administrator(stamp, 0)
+    assert not (pool.core.trust.explain() or pool.record(job).has_lost_end)
+
+
+@pytest.mark.parametrize("is_listed", [False, True])
+def test_a_time_limit_that_was_lifted_stays_so(is_listed):
+    pool = Pool()
+    save(pool, job := pool.running(time_limit=60))
+    backup = list(pool.ledger.items())
+    latest = pool.record(job).committed(pool.record(job).saved) if is_listed else save(pool, job)
+    latest = replace(latest, time_limit=None)
+    restore(pool, backup, *[site.KnownSave(job, latest, pool.record(job).holders)] * is_listed)
+    assert give_back(pool, job, latest).time_limit is None
+
+
+@pytest.mark.parametrize("first_saves", [False, True])
+def test_saves_that_come_back_keep_an_array_to_its_max_running(first_saves):
+    pool = Pool()
+    array = pool.submit(array=4, max_running=1)
+    first, second = f"{array}.0", f"{array}.1"
+    assert pool.open("north", 1) == [first] and not pool.claim(first, "north-a1")
+    if first_saves:
+        save(pool, first)
+    backup = list(pool.ledger.items())
+    assert not pool.end(first) and pool.open("north", 1) == [second] and not pool.claim(second, "north-a1")
+    restore(pool, backup, site.KnownSave(second, save(pool, second), pool.record(second).holders))
+    pool.report("north", *HOSTS["north"])
+    pool.open("north", 4)
+    assert list(pool.core._jobs.numbered(int(array)).progress.placed) == [1]
 
 
 def test_a_cancellation_does_not_hide_that_output_may_be_lost():
@@ -238,7 +284,9 @@ def test_a_cancellation_spares_any_number_of_successes(monkeypatch):
 def test_a_late_note_of_its_end_does_not_stop_a_job_that_was_released():
     pool = Pool()
     save(pool, job := pool.running())
-    restore(pool, list(pool.ledger.items()))
+    backup = list(pool.ledger.items())
+    assert not pool.end(job)
+    restore(pool, backup)
     pool.core.control.release("ada", job)
     pool.report("north", *HOSTS["north"])
     assert pool.open("north", 1) == [job] and not pool.claim(job, "north-a1")

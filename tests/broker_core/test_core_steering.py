@@ -6,10 +6,10 @@ import pytest
 from msgspec.structs import replace
 
 from tests.broker_core.harness import OFFER, Pool, build, commit, refused
-from tidepool.broker.core.old_brokers import OWN_LEVEL, Level
 from tidepool.model import site_messages as site
 from tidepool.model.errors import Code
 from tidepool.model.job import Cause, Ending, JobState, Outcome, ResourceUse
+from tidepool.model.levels import OWN_LEVEL, Level
 from tidepool.model.reasons import Reason
 from tidepool.model.spec import FEATURES, GIB, Resources
 from tidepool.model.views import EditRequest, Member, ReleaseRequest, RerunRequest, Role
@@ -261,3 +261,12 @@ def test_a_broker_that_is_off_counts_as_old_until_the_ledger_knows_better():
     pool.core.members.revoke("two")
     pool.core.old_brokers.hear({"one": OWN_LEVEL})
     assert pool.core.old_brokers.all_know(OWN_LEVEL)
+
+
+def test_no_broker_joins_that_is_older_than_the_others():
+    old_brokers = (pool := roomy()).core.old_brokers
+    old_brokers.require_may_join(OWN_LEVEL)
+    assert "Upgrade it" in refused(Code.CONFLICT, old_brokers.require_may_join, None)
+    pool.core.members.add(Member("old", Role.BROKER, "north"))
+    old_brokers.hear({"old": Level.V0_6})
+    old_brokers.require_may_join(None)

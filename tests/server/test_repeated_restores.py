@@ -9,17 +9,20 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from tests.broker_core.harness import Pool
+from tests.broker_core.harness import Pool, commit
 from tests.broker_core.test_core_datasets import listed, put
 from tests.server import test_old_folders, test_restore
 from tests.server.test_old_folders import restored
 from tests.server.test_restore import back_up
+from tidepool.broker import rekey
 from tidepool.broker.backup.restore import restore_backup
-from tidepool.broker.core.schema import Table
+from tidepool.broker.core import BrokerCore
+from tidepool.broker.core.schema import LedgerRows, Table
 from tidepool.broker.ledger.checksum import with_checksum
 from tidepool.broker.ledger.spare import sound_records
 from tidepool.broker.ledger.sqlite import create
 from tidepool.broker.replication.storage import Storage
+from tidepool.broker.signer import Signer
 from tidepool.broker.vault.disk import Disk
 from tidepool.broker.vault.namespace import Namespace
 from tidepool.files import blobs, segments
@@ -27,7 +30,7 @@ from tidepool.files.bundle import BundleManifest
 from tidepool.model.formats import Format
 from tidepool.model.job import Gap, Head, Output, Stream
 from tidepool.model.spec import Bundle
-from tidepool.model.views import RerunRequest
+from tidepool.model.views import Member, RerunRequest, Role
 
 broker, old = test_restore.broker, test_old_folders.old
 DIGEST, BLOB = blobs.encode(msgspec.msgpack.encode(BundleManifest(Format.BUNDLE.version, (), ())))
@@ -155,3 +158,18 @@ def test_a_ledger_that_cannot_be_copied_is_not_taken_for_a_damaged_one(old, monk
         patch.setattr(shutil, "copyfile", fail)
         assert "Nothing is restored" in restored(old)
     assert "Restored 1 job" in restored(old)
+
+
+def test_a_backup_from_before_a_new_key_does_not_bring_its_brokers_key_back(broker, tmp_path):
+    pool = Pool()
+    pool.core.members.add(Member(broker.name, Role.BROKER, "north", key="stolen", address="127.0.0.1:1"))
+    pool.flush()
+    backup = back_up(pool, broker, tmp_path / "backup")
+    rekey.install(broker, keys := rekey.new_keys(broker))
+    core = BrokerCore(pool.ledger.items(), "later", Signer(*keys.secrets), now=0.0, wall=0.0)
+    for batch in core.drain():
+        commit(pool.ledger, batch.writes)
+    create(Storage(broker.data).sqlite, with_checksum(pool.ledger.items()))
+    asyncio.run(restore_backup(backup, tmp_path / "new", [broker.path]))
+    rows = LedgerRows(sound_records(Storage(tmp_path / "new/data").sqlite))
+    assert rows.row(Table.MEMBER, broker.name, Member).key == ""

@@ -29,6 +29,7 @@ from tidepool.node.authority import checked_public_key, holder_of, proves_key, p
 from tidepool.node.create import certify, fingerprint
 from tidepool.node.enrolment import (
     ENROL_PATH,
+    LEVEL_PARAMETER,
     NEIGHBOURS_PATH,
     RENEW_PATH,
     SERVERS_PATH,
@@ -83,7 +84,11 @@ def enrolment_routes(
             holder_of(asked.certificate, keys.authority) if asked.certificate else (None, None)
         )
 
+        level = request.query.get(LEVEL_PARAMETER, "")[:9]
+
         def admit(core: BrokerCore) -> tuple[Member, Servers]:
+            if not core.trust.is_grave and core.members.grant_of(secret).role is Role.BROKER:
+                core.old_brokers.require_may_join(int(level) if level.isdecimal() else None)
             key = fingerprint(asked.public_key)
             known = core.members.get(asked.name)
             if known and owns_key and (holder, certified) == (_identity_of(known), asked.public_key):

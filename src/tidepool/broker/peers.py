@@ -15,7 +15,6 @@ import msgspec
 from aiohttp import web
 from msgspec import Struct
 
-from tidepool.broker.core.old_brokers import OWN_LEVEL, Level
 from tidepool.broker.last_backup import LastBackup
 from tidepool.broker.replication.cold_start import Rest
 from tidepool.broker.room import lack_of_room
@@ -24,6 +23,7 @@ from tidepool.model.errors import Code, Subcode, TidepoolError
 from tidepool.model.formats import Format
 from tidepool.model.ids import Address
 from tidepool.model.job import Stamp
+from tidepool.model.levels import OWN_LEVEL, Level
 from tidepool.model.problem import error_in
 from tidepool.net.addresses import checked_address
 from tidepool.net.http import json_response, require_member

@@ -56,7 +56,9 @@ def backup() -> None:
 
 @backup.command()
 @click.argument("file", type=click.Path(dir_okay=False, path_type=Path))
-@click.option("--replace", is_flag=True, help="Change the key. Earlier backups still need the old one.")
+@click.option(
+    "--replace", is_flag=True, help="Change to another FILE. Earlier backups still need the old one."
+)
 def encrypt(file: Path, replace: bool) -> None:
     """Have every broker encrypt its backups, under the key in FILE, which is made if it is missing.
 

@@ -13,11 +13,12 @@ from tidepool.config.node_file import NodeFile
 from tidepool.durable import write_file
 from tidepool.model.errors import Code, Subcode, TidepoolError
 from tidepool.model.hardware import Hardware
+from tidepool.model.levels import OWN_LEVEL
 from tidepool.net.addresses import inside_address
 from tidepool.net.identity import Role
 from tidepool.node.authority import prove_key, public_key_of, title_of
 from tidepool.node.create import complete, found_pool, node_key, server_address
-from tidepool.node.enrolment import ENROL_PATH, Enrolled, EnrolRequest
+from tidepool.node.enrolment import ENROL_PATH, LEVEL_PARAMETER, Enrolled, EnrolRequest
 from tidepool.node.folder import ADMIN_FILE as ADMIN_FILE
 from tidepool.node.folder import Folder, Layout
 from tidepool.node.tokens import JoinToken
@@ -96,10 +97,11 @@ def _enrol(token: JoinToken, request: EnrolRequest, key: str) -> Enrolled:
     request = msgspec.structs.replace(request, proof=prove_key(key, token.secret))
     config = ClientConfig(brokers=token.brokers, token=token.secret, ca=token.authority_pem)
     until = time.monotonic() + FALLING_SILENT_SECONDS
+    path = f"{ENROL_PATH}?{LEVEL_PARAMETER}={OWN_LEVEL}"
     with closing(Transport(config, patience=JOIN_PATIENCE_SECONDS)) as transport:
         while True:
             try:
-                response = transport.request("POST", ENROL_PATH, msgspec.json.encode(request))
+                response = transport.request("POST", path, msgspec.json.encode(request))
                 return msgspec.json.decode(response.body, type=Enrolled)
             except TidepoolError as error:
                 if error.subcode != Subcode.NAME_IN_USE or time.monotonic() > until:

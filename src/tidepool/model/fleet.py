@@ -164,6 +164,11 @@ class Offer(Struct, frozen=True):
             draft.limits if draft else None
         )
 
+    def could_run(self, record: JobRecord, spec: JobSpec, platform: Platform | None) -> bool:
+        """Once whatever is there has ended. Controllers place by this, and drains wait by it."""
+        fits = self.suits(spec) and record.needs.within(self.total)
+        return fits and not (self.lacks(platform) or self.lacks_limits(record))
+
     def can_run(self, job: Requirements) -> bool:
         return (
             job.architecture == self.architecture

@@ -66,7 +66,7 @@ class MemberContext(ssl.SSLContext):
 
 
 def server_context(credentials: Credentials, *, members_only: bool = True) -> MemberContext:
-    """A broker passes `members_only=False`, because users and joining nodes have no certificate."""
+    """Not `members_only` where users, joining nodes or hosts under a former authority call."""
     context = _member_context(ssl.PROTOCOL_TLS_SERVER, credentials)
     context.verify_mode = ssl.CERT_REQUIRED if members_only else ssl.CERT_OPTIONAL
     context.num_tickets = 0  # nobody resumes a session, and tickets are a fifth of a handshake's cost

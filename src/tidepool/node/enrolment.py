@@ -11,6 +11,7 @@ from tidepool.net.identity import Identity
 from tidepool.node.folder import PoolKeys
 
 ENROL_PATH = "/v1/enrol"
+LEVEL_PARAMETER = "level"  # in the query, as 0.6.0 refuses a body with a field that it does not know
 RENEW_PATH = "/v1/renew"
 SERVERS_PATH = "/servers"  # outside /v1, since a follower cannot pass a member's certificate on
 NEIGHBOURS_PATH = "/neighbours"  # a few hosts of other labs, for `doctor` to dial; only the leader knows any

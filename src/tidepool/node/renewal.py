@@ -14,7 +14,7 @@ from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
 from datetime import datetime
 from functools import partial
-from typing import NoReturn, TypeVar
+from typing import NoReturn, TypeAlias, TypeVar
 
 import msgspec
 
@@ -37,9 +37,10 @@ from tidepool.net.tls import (
 )
 from tidepool.node.enrolment import EXPIRY_LABEL, LIFETIME, RENEW_PATH, Renewal
 from tidepool.node.folder import Folder, Layout
-from tidepool.node.succession import SUCCESSION_PATH, Succession
+from tidepool.node.succession import BROKERS_PATH, SUCCESSION_PATH, Succession, read_brokers
 
 T = TypeVar("T")
+Learnt: TypeAlias = Callable[[], Sequence[Address]]
 
 RENEW_WITHIN = LIFETIME * 3 / 4  # so a node may be off, or its clock wrong, for nine months
 LOOK_SECONDS = 3600.0
@@ -63,8 +64,9 @@ def expiry_of(certificate: str) -> float | None:
 class NodeTls:
     """The node's TLS contexts."""
 
-    def __init__(self, folder: Folder) -> None:
+    def __init__(self, folder: Folder, *, admits_visitors: bool = False) -> None:
         self._folder = folder
+        self._admits_visitors = admits_visitors or folder.identity.role is Role.BROKER
         self._files = folder.credentials
         Layout(folder.path).spares.mend()  # the folder may have been loaded seconds ago
         try:
@@ -84,10 +86,10 @@ class NodeTls:
         self._met_stranger, self._changing = asyncio.Event(), asyncio.Lock()
         self.client.on_stranger = self.client_of_vault.on_stranger = self._met_stranger.set
 
-    async def keep_renewed(self, brokers: Callable[[], Sequence[Address]]) -> NoReturn:
-        """`brokers` are those that the node has learnt of since it joined."""
+    async def keep_renewed(self, brokers: Learnt, controllers: Learnt = tuple) -> NoReturn:
+        """Given the servers that the node has learnt of since it joined."""
         async with asyncio.TaskGroup() as tasks:
-            tasks.create_task(self._follow_authorities(brokers))
+            tasks.create_task(self._follow_authorities(brokers, controllers))
             await self.keep_renewed_by(lambda present: self._ask(brokers, self._authority, present))
 
     async def keep_renewed_by(self, renew: Callable[[str], Awaitable[str]]) -> NoReturn:
@@ -114,18 +116,18 @@ class NodeTls:
 
     def _new_contexts(self) -> tuple[MemberContext, MemberContext, MemberContext, MemberContext]:
         files, role = self._files, self._folder.identity.role
-        client, server = client_context(files), server_context(files, members_only=role is not Role.BROKER)
+        client, server = client_context(files), server_context(files, members_only=not self._admits_visitors)
         if role is not Role.HOST:  # so that it need not queue at a broker
             client.set_alpn_protocols(SERVER_MARK)
         return client, vault_context(files), peer_context(files), server
 
-    async def _follow_authorities(self, brokers: Callable[[], Sequence[Address]]) -> NoReturn:
+    async def _follow_authorities(self, brokers: Learnt, controllers: Learnt) -> NoReturn:
         pause, complaint = FIRST_PAUSE_SECONDS, ""
         while True:
             await self._met_stranger.wait()
             try:
                 async with self._changing:
-                    await self._take_next_authority(brokers)
+                    await self._take_next_authority(brokers, controllers)
             except (TidepoolError, OSError, ValueError) as error:
                 if complaint != (complaint := str(error)):
                     log.warning("A server was not verified. If the pool's key has changed: %s", error)
@@ -135,13 +137,22 @@ class NodeTls:
             self._met_stranger.clear()
             await asyncio.sleep(random.uniform(pause / 2, pause))
 
-    async def _take_next_authority(self, brokers: Callable[[], Sequence[Address]]) -> None:
+    async def _take_next_authority(self, brokers: Learnt, controllers: Learnt) -> None:
         """Only with a certificate from it, which takes a leader. So half a change strands no node."""
 
         def follow(answer: bytes) -> str:
             return msgspec.json.decode(answer, type=Succession).after(self._authority)
 
-        heir = await self._ask_any(brokers, unverified_context(), "GET", SUCCESSION_PATH, None, follow)
+        look = partial(self._ask_any, tls=unverified_context(), method="GET", body=None)
+        try:
+            heir = await look(self._all(brokers), path=SUCCESSION_PATH, read=follow)
+        except TidepoolError:
+            if not controllers():
+                raise
+            # The brokers may have moved too. These are only places to look, so they need no proof.
+            named = await look(controllers(), path=BROKERS_PATH, read=read_brokers)
+            brokers = partial(tuple, named)
+            heir = await look(named, path=SUCCESSION_PATH, read=follow)
         renewed = await self._ask(brokers, heir, self._loaded)
         files = {self._files.authority: heir.encode(), self._files.certificate: renewed.encode()}
         await asyncio.to_thread(Layout(self._folder.path).change_together, files)
@@ -174,22 +185,24 @@ class NodeTls:
         await self._load()
         log.info("Renewed this node's certificate. %s", renewed.partition("\n")[0])
 
-    async def _ask(self, brokers: Callable[[], Sequence[Address]], authority: str, present: str) -> str:
+    async def _ask(self, brokers: Learnt, authority: str, present: str) -> str:
         """It dials as a visitor, because an expired certificate would end the handshake."""
         tls, body = visitor_context(authority), msgspec.json.encode(Renewal(present))
         read = msgspec.json.Decoder(Renewal).decode
-        return (await self._ask_any(brokers, tls, "POST", RENEW_PATH, body, read)).certificate
+        return (await self._ask_any(self._all(brokers), tls, "POST", RENEW_PATH, body, read)).certificate
+
+    def _all(self, brokers: Learnt) -> list[Address]:
+        return list({*brokers(), *self._folder.brokers})
 
     async def _ask_any(
         self,
-        learnt: Callable[[], Sequence[Address]],
+        brokers: Sequence[Address],
         tls: ssl.SSLContext,
         method: str,
         path: str,
         body: bytes | None,
         read: Callable[[bytes], T],
     ) -> T:
-        brokers = list({*learnt(), *self._folder.brokers})
         failure = TidepoolError(Code.UNAVAILABLE, "It knows of no broker.")
         async with client_session(tls, self._folder.source_ip) as session:
             for broker in random.sample(brokers, len(brokers)):

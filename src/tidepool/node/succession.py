@@ -1,10 +1,21 @@
 """How a node that trusts a former authority finds the present one: each has signed the next."""
 
-from msgspec import Struct
+from typing import Annotated
+
+from msgspec import Meta, Struct, json
 
 from tidepool.model.errors import Code, TidepoolError
+from tidepool.model.ids import Address
+from tidepool.net.addresses import checked_address
 
 SUCCESSION_PATH = "/succession"  # outside /v1, since any broker knows it
+BROKERS_PATH = "/brokers"  # a controller tells anyone, as a host under a former authority can prove nothing
+MAX_BROKERS = 8
+
+
+def read_brokers(answer: bytes) -> list[Address]:
+    named = json.decode(answer, type=Annotated[list[str], Meta(max_length=MAX_BROKERS)])
+    return list(map(checked_address, named))
 
 
 class Succession(Struct, frozen=True):

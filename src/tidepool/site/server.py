@@ -31,7 +31,7 @@ from tidepool.model.site_messages import (
 )
 from tidepool.net.addresses import checked_address, is_forwarded, join_address
 from tidepool.net.channel import ANY_FRAME_BYTES, SMALL_FRAME_BYTES, Channel, accept, connect
-from tidepool.net.http import client_session, require_member, serve
+from tidepool.net.http import client_session, json_response, require_member, serve
 from tidepool.net.identity import Role, tls_name
 from tidepool.net.knock import knock
 from tidepool.node.folder import Folder
@@ -39,6 +39,7 @@ from tidepool.node.heap import put_off_collections
 from tidepool.node.known_brokers import KnownBrokers
 from tidepool.node.renewal import NodeTls
 from tidepool.node.servers import NO_BROKER_ANSWERS, ask_for_servers
+from tidepool.node.succession import BROKERS_PATH, MAX_BROKERS
 from tidepool.node.version import is_too_old, too_old
 from tidepool.policy.tuning import Tuning
 from tidepool.relay.process import RelayProcess
@@ -81,12 +82,13 @@ async def run(folder: Folder) -> None:
 
 
 async def _serve(folder: Folder, serving: asyncio.Event) -> None:
-    tls = NodeTls(folder)
+    tls = NodeTls(folder, admits_visitors=True)
     session = client_session(tls.client, folder.source_ip)
     async with session, asyncio.TaskGroup() as tasks:
         controller = Controller(folder, session, tasks)
         tasks.create_task(tls.keep_renewed(lambda: controller.known.addresses))
         app = web.Application()
+        app.router.add_get(BROKERS_PATH, controller.name_brokers)
         app.router.add_get("/host", controller.serve_host)
         app.router.add_get("/standby", partial(controller.serve_host, idle=True))
         async with serve(app, folder.listen, tls.server, controller.relay.handover):
@@ -169,6 +171,11 @@ class Controller:
             timer.cancel()
             await gathering.before_turn()
         raise self._bug
+
+    async def name_brokers(self, _request: web.Request) -> web.Response:
+        response = json_response(self.known.addresses[:MAX_BROKERS])
+        response.force_close()
+        return response
 
     async def serve_host(self, request: web.Request, *, idle: bool = False) -> web.StreamResponse:
         require_member(request, Role.HOST)

@@ -7,7 +7,6 @@ from typing import Any, TypeVar
 from msgspec.structs import asdict, replace
 
 from tidepool.broker.core import BrokerCore
-from tidepool.broker.core.old_brokers import Level
 from tidepool.model import routes
 from tidepool.model.access import (
     Act,
@@ -21,6 +20,7 @@ from tidepool.model.access import (
 )
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import TokenId, UserName
+from tidepool.model.levels import Level
 from tidepool.model.routes import BatchAnswer, Nothing, Route, TokenRequest
 from tidepool.model.sign_in import Provider, Providers
 from tidepool.model.views import Submitted, UserRequest, UserView

@@ -139,8 +139,7 @@ async def _restore(
     others = [broker for broker in _brokers_in(rolled.records) if broker.name != backup.broker.name]
     labelled = await asyncio.to_thread(_last_sequence_of, vaults, signer)
     used = max(rolled.used_sequence, labelled, source.restored_sequence())
-    own = Table.MEMBER.key(backup.broker.name)  # which may have been revoked since
-    records = list((dict(rolled.records) | {key: row for key, row in backup.records if key == own}).items())
+    records = _with_its_broker(rolled.records, backup, has_new_key=keys.secret != backup.pool_keys.secret)
     records = _with_skip(_recovered(records, others, used, backup.records))
     source.note_restored(LedgerRows(records).floors().sequence)
 
@@ -168,6 +167,15 @@ async def _restore(
         write_key(path, key)
     complete(path, settings, keys.authority, Enrolled(backup.broker, certificate, (), keys))
     return summary
+
+
+def _with_its_broker(records: list[Record], backup: Backup, *, has_new_key: bool) -> list[Record]:
+    """Which may have been revoked since. If the pool's key has changed, a thief may have the backup's."""
+    own = LedgerRows(backup.records).row(Table.MEMBER, backup.broker.name, Member)
+    if own is None:
+        return records
+    row = msgspec.msgpack.encode(replace(own, key="") if has_new_key else own)
+    return list((dict(records) | {Table.MEMBER.key(own.name): row}).items())
 
 
 def _last_sequence_of(folders: Sequence[Path], signer: Signer) -> int:

@@ -4,7 +4,6 @@ The ledger has the level that every broker is known to understand, so a broker t
 """
 
 from collections.abc import Mapping
-from enum import IntEnum
 
 import msgspec
 
@@ -12,19 +11,10 @@ from tidepool.broker.core.accounts.members import Members
 from tidepool.broker.core.outbox import Outbox
 from tidepool.broker.core.schema import ONLY, LedgerRows, Table
 from tidepool.model.errors import Code, TidepoolError
+from tidepool.model.levels import OWN_LEVEL, Level
 from tidepool.model.spec import JobSpec
 from tidepool.model.views import Role
 
-
-class Level(IntEnum):
-    """Add one with each release that writes something which the last must not be given."""
-
-    V0_5 = 0
-    V0_6 = 1
-    AFTER_0_6 = 2
-
-
-OWN_LEVEL = max(Level)
 _RELEASES = {Level.V0_6: "of release 0.6 or later", Level.AFTER_0_6: "of a later release than 0.6.0"}
 _KEYS_OF_0_5 = frozenset(
     (
@@ -66,6 +56,15 @@ class OldBrokers:
                 Code.CONFLICT,
                 f"{what} needs every broker to be {_RELEASES[level]}. An administrator has yet to "
                 f"upgrade {', '.join(names)}, or to start or revoke any that is off.",
+            )
+
+    def require_may_join(self, level: int | None) -> None:
+        """A broker of 0.6.0 or earlier does not say, so it is let in only where one of 0.6.0 still is."""
+        if (Level.V0_6 if level is None else level) < self._level:
+            raise TidepoolError(
+                Code.CONFLICT,
+                "This pool's brokers run a later Tidepool than this machine, which could lose their data. "
+                "Upgrade it, and join again.",
             )
 
     def require_readable(self, spec: JobSpec) -> None:

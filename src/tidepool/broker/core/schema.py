@@ -44,7 +44,7 @@ class Table(StrEnum):
     GIVEN_UP = "given-up"  # a broker that a cold start went on without, until the roster says so: True
     UNHEARD = "unheard"  # a host that may have a save which the ledger has lost: True
     JOINS = "joins"  # True, while every broker logs the joining of hosts
-    LEVEL = "level"  # the `old_brokers.Level` that every broker is known to understand
+    LEVEL = "level"  # the `Level` that every broker is known to understand
     UNVOUCHED = "unvouched"  # True, if every server has restarted since the last job was taken
     USER = "user"  # user: Account
     TOKEN = "token"  # a token's hash: its user
@@ -121,6 +121,7 @@ class Review(Struct, frozen=True):
     has_new_token: bool = False  # the user admin has been given one
     lacks_saves: bool = False  # some controller has not listed its jobs' latest saves
     lacks_lists: bool = False  # nor even those that it had written to its disk
+    saw_lost_write: bool = False  # some controller has the stamp of a write that the ledger lacks
     lists_until: dict[str, float] = {}  # `SiteHello.listed_until`, by campus
     shown_early: dict[str, int] = {}  # as `shown_by_admin`, by the hash of a token that may prove revoked
 

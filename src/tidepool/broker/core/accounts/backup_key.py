@@ -24,6 +24,11 @@ class BackupKey:
         self._key = ledger.row(Table.BACKUP_KEY, ONLY, bytes)
 
     def set(self, request: BackupKeyRequest) -> None:
+        if self._key == request.key and request.replace:
+            raise TidepoolError(
+                Code.INVALID,
+                "That is the present key, so nothing has changed. For a new key, name a new file.",
+            )
         if self._key == request.key:
             return
         if self._key and not request.replace:

@@ -307,7 +307,9 @@ class Dispatcher:
         if (found := self._jobs.find(job)) is None:
             return False
         (family, record), offer = found, self._directory.lines[place.host].offer
-        suits = offer is not None and not offer.lacks(bound_platform(record, family.submission.spec))
+        suits = offer is not None and not (
+            offer.lacks(bound_platform(record, family.submission.spec)) or offer.lacks_limits(record)
+        )
         return suits and record.state is JobState.RESTORING and record.runner is None
 
     def _pressure(self, campus: CampusName, intake: Intake) -> float:

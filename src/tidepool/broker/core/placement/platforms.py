@@ -1,37 +1,46 @@
 """Which hosts the pool's snapshots depend on, for an administrator who plans to upgrade or retire some."""
 
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Hashable, Iterable, Iterator
 from itertools import chain
+from typing import NamedTuple
 
 from tidepool.broker.core.jobs.records import Jobs
-from tidepool.broker.core.placement.directory import Demand, Directory
+from tidepool.broker.core.placement.directory import Directory
 from tidepool.broker.core.placement.placed import placed_jobs
 from tidepool.model.campuses import allows
 from tidepool.model.fleet import HostInfo, Offer, bound_platform, describe_platform
 from tidepool.model.ids import CampusName, HostName, JobId, LabName, task_of
-from tidepool.model.job import FINAL_STATES
+from tidepool.model.job import FINAL_STATES, JobRecord
 from tidepool.model.platforms import Platform
+from tidepool.model.spec import JobSpec
 from tidepool.model.upkeep import PlatformView
 
 NAMED_JOBS = 20
 
 
+class _Alike(NamedTuple):
+    """Jobs that the same hosts could resume."""
+
+    record: JobRecord
+    spec: JobSpec
+    platform: Platform | None
+    ids: list[JobId]
+
+    def resume_on(self, offer: Offer, campus: CampusName) -> bool:
+        return allows(self.spec.campuses, campus) and offer.could_run(self.record, self.spec, self.platform)
+
+
 def platforms_in_use(jobs: Jobs, directory: Directory) -> Iterator[PlatformView]:
-    bound: defaultdict[Platform, list[JobId]] = defaultdict(list)
-    for (platform, _), ids in _bound_jobs(jobs).items():
-        if platform:
-            bound[platform] += ids
+    bound: defaultdict[tuple[Platform, frozenset[LabName]], list[JobId]] = defaultdict(list)
     offers = _hosts_by_offer(directory)
-    for platform, ids in bound.items():
-        suitable = (
-            line for (offer, _), lines in offers.items() if not offer.lacks(platform) for line in lines
-        )
-        yield _view(
-            describe_platform(platform),
-            ids,
-            {line.lab for line in suitable if not directory.is_drained(line)},
-        )
+    for alike in _bound_jobs(jobs):
+        if alike.platform:
+            suitable = (line for each, lines in offers.items() if alike.resume_on(*each) for line in lines)
+            labs = frozenset(line.lab for line in suitable if not directory.is_drained(line))
+            bound[alike.platform, labs] += alike.ids
+    for (platform, labs), ids in bound.items():
+        yield _view(describe_platform(platform), ids, labs)
 
 
 def stranded_by_drains(
@@ -45,22 +54,17 @@ def stranded_by_drains(
         if any(each.state.in_touch and not directory.is_drained(each) for each in lines)
     )
     leaving = [offer for offer in offers if offer not in staying]
-    for (platform, demand), ids in _bound_jobs(jobs).items():
-        if not any(_resumes(*each, platform, demand) for each in staying):
-            suitable = (
-                line for each in leaving if _resumes(*each, platform, demand) for line in offers[each]
-            )
-            needs = describe_platform(platform) if platform else f"a VM of {demand.flavour}"
-            yield _view(needs, ids, set()), {name for line in suitable for name in (line.name, line.lab)}
+    for alike in _bound_jobs(jobs):
+        if not any(alike.resume_on(*each) for each in staying):
+            suitable = (line for each in leaving if alike.resume_on(*each) for line in offers[each])
+            needs = describe_platform(alike.platform) if alike.platform else f"a VM of {alike.spec.flavour}"
+            lacks = (offer.lacks_limits(alike.record) for offer, _ in staying)
+            needs += next((f", with {each}" for each in lacks if each), "")
+            yield _view(needs, alike.ids, ()), {name for line in suitable for name in (line.name, line.lab)}
 
 
-def _resumes(offer: Offer, campus: CampusName, platform: Platform | None, demand: Demand) -> bool:
-    suits = offer.can_run(demand) and demand.needs.within(offer.total) and allows(demand.campuses, campus)
-    return suits and not offer.lacks(platform)
-
-
-def _bound_jobs(jobs: Jobs) -> dict[tuple[Platform | None, Demand], list[JobId]]:
-    bound: defaultdict[tuple[Platform | None, Demand], list[JobId]] = defaultdict(list)
+def _bound_jobs(jobs: Jobs) -> Iterable[_Alike]:
+    bound: dict[Hashable, _Alike] = {}
     reruns = (
         (family, jobs.record(family, task))
         for family in jobs.families.values()
@@ -71,8 +75,10 @@ def _bound_jobs(jobs: Jobs) -> dict[tuple[Platform | None, Demand], list[JobId]]
         spec = family.submission.spec_of(task_of(record.id))
         platform, is_saved_vm = bound_platform(record, spec), spec.flavour and (record.saved or spec.resume)
         if (platform or is_saved_vm) and record.state not in FINAL_STATES:
-            bound[platform, family.demand(record.needs)].append(record.id)
-    return bound
+            limits = [each.limits for each in (record.saved, record.draft_proposal) if each]
+            kind = platform, family.demand(record.needs), *limits
+            bound.setdefault(kind, _Alike(record, spec, platform, [])).ids.append(record.id)
+    return bound.values()
 
 
 def _hosts_by_offer(directory: Directory) -> dict[tuple[Offer, CampusName], list[HostInfo]]:
@@ -83,5 +89,5 @@ def _hosts_by_offer(directory: Directory) -> dict[tuple[Offer, CampusName], list
     return hosts
 
 
-def _view(needs: str, ids: list[JobId], labs: set[LabName]) -> PlatformView:
+def _view(needs: str, ids: list[JobId], labs: Iterable[LabName]) -> PlatformView:
     return PlatformView(needs, len(ids), tuple(ids[:NAMED_JOBS]), tuple(sorted(labs)))

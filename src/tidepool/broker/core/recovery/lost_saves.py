@@ -5,7 +5,8 @@ See journal/trusting-the-ledger.md.
 """
 
 from collections.abc import Collection
-from math import ceil
+from itertools import islice
+from math import ceil, inf
 
 from msgspec.structs import replace
 
@@ -33,7 +34,7 @@ from tidepool.model.job import (
 )
 from tidepool.model.platforms import ANYWHERE, Platform
 from tidepool.model.reasons import Reason
-from tidepool.model.spec import Bundle, Resources
+from tidepool.model.spec import Bundle
 from tidepool.model.views import ReleaseRequest
 
 REASON = "a host has given back a later save, which the ledger had lost"
@@ -43,6 +44,7 @@ HAS_ENDED = (
     "To run it anew, cancel it and run `tidepool rerun`. If a copy of this older checkpoint is left, "
     "`tidepool release` goes on from that, and replaces the later output."
 )
+SIBLINGS_LOOKED_AT = 100
 LISTED_COUNTER = "listed"  # the latest era in which the controllers listed every saved job that was not over
 LISTED_UNTIL_COUNTER = "listed-until"  # or each that was saved by this millisecond, as /ERA/CAMPUS says
 
@@ -89,15 +91,16 @@ class LostSaves:
             self._jobs.put(family, old, new := replace(new, ended_epoch=epoch))
             self._histories.follow(old, new, HAS_ENDED)
 
-    def hold_unlisted(self, until: dict[CampusName, float], *, are_current: bool) -> None:
+    def hold_unlisted(
+        self, until: dict[CampusName, float], *, are_current: bool, saw_lost_write: bool
+    ) -> None:
         """Once every controller has listed what the lost ledger left it. A copy of any other is outlived."""
+        know_no_more = are_current and not saw_lost_write  # so what they lack is a save, and not an end
         for jobs in list(self._jobs.on_campus.values()):
             for family, old in filter(None, map(self._jobs.find, list(jobs))):
                 is_old = old.checkpoint and old.checkpoint.epoch < self._outbox.floors.epoch
-                is_too_new = (
-                    not are_current and old.saved and 0 < until.get(old.campus or "", 0) < old.saved.at
-                )
-                if is_old and self._is_unlisted(old) and not (old.runner or is_too_new):
+                is_too_new = not are_current and old.saved and until.get(old.campus or "", inf) < old.saved.at
+                if is_old and self._is_unlisted(old) and not (old.runner or is_too_new or know_no_more):
                     self._outbox.boundary()
                     self._jobs.put(family, old, _as_ended(old))
         # A list from a disk may lack a job that had only just been saved.
@@ -131,18 +134,18 @@ class LostSaves:
     def _is_unlisted(self, record: JobRecord) -> bool:
         return record.state not in FINAL_STATES and record.listed_in < self._era
 
-    def _raise_limits(self, job: JobId, needs: Resources, time_limit: float | None) -> None:
+    def _raise_limits(self, job: JobId, save: CommittedSave) -> None:
         family, old = self._jobs.find(job) or (None, None)
         if not (family and old) or old.state in FINAL_STATES or old.runner:
             return
-        if (new := _with_limits(old, needs, time_limit)) != old:
+        if (new := _with_limits(old, save)) != old:
             self._outbox.boundary()
             self._jobs.put(family, old, replace(new, version=old.version + 1))
 
     def take_back(self, job: JobId, save: CommittedSave, holders: list[HostInfo], campus: CampusName) -> None:
         """An instance that has started from an older one has committed nothing, and is stopped."""
-        if save.needs and self._outbox.doubt.review:  # a release may have followed the save
-            self._raise_limits(job, save.needs, save.time_limit)
+        if self._outbox.doubt.review:  # a release may have followed the save
+            self._raise_limits(job, save)
         family, old = self._jobs.find(job) or (None, None)
         if not (family and old) or (
             not old.saved and _epoch(save) <= old.outlived_epoch and self._is_unlisted(old)
@@ -160,8 +163,7 @@ class LostSaves:
         if any(gap.after.length <= gap.before.length for gap in gaps):
             return
         new = replace(old, saved=save.saved, output=save.output, gaps=gaps, holders=names, salvaged_end=None)
-        if save.needs:  # or the work that it saved may be past its old limits
-            new = _with_limits(new, save.needs, save.time_limit)
+        new = _with_limits(new, save)  # or the work that it saved may be past its old ones
         read = submission.spec.read_jobs
         gathered = self._read_in_era_of(save, read) if submission.is_waiting else None
         if gathered is not None:
@@ -186,6 +188,7 @@ class LostSaves:
             campus = submission.spec.campuses[0]
         new = replace(new, campus=campus, former_holders=(), faults=(), ran_seconds=ran)
         if not is_oversized(new):
+            new = self._within_its_arrays_room(family, old, new)
             self._made.update(set(gaps).difference(old.gaps))
             self._outbox.boundary()
             if gathered:  # first, or its controller would hear of a job with no data
@@ -194,6 +197,19 @@ class LostSaves:
             self._histories.follow(old, replace(new, saved=old.saved), REASON)
             if gathered is not None:
                 self._stop_waiting(family, gathered, _epoch(save))
+
+    def _within_its_arrays_room(self, family: Family, old: JobRecord, new: JobRecord) -> JobRecord:
+        """It takes the turn of one that has nothing saved, and has likely ended since. Or it waits."""
+        was_under_way = old.campus is not None and not old.awaits_turn and old.state is not JobState.HELD
+        if family.room > 0 or was_under_way or new.state is not JobState.RESTORING:
+            return new
+        for task in islice(family.progress.placed if family.progress else (), SIBLINGS_LOOKED_AT):
+            other = self._jobs.record(family, task)
+            if other and other.state is JobState.QUEUED and not (other.saved or other.trial):
+                self._outbox.boundary()
+                self._jobs.put(family, other, replace(other, version=other.version + 1, campus=None))
+                return new
+        return replace(new, state=JobState.QUEUED)
 
     def _read_in_era_of(self, save: CommittedSave, read: Collection[JobId]) -> dict[JobId, Bundle] | None:
         """None unless this ledger has the very results. In another era, a parent may have run again."""
@@ -218,10 +234,14 @@ class LostSaves:
         self._jobs.amend(family, replace(started, held_for=None, rest=rest))
 
 
-def _with_limits(record: JobRecord, needs: Resources, time_limit: float | None) -> JobRecord:
-    limits = ReleaseRequest(needs.memory, needs.disk, needs.cores, time_limit)
+def _with_limits(record: JobRecord, save: CommittedSave) -> JobRecord:
+    """Earlier releases name none. One that was set after an older save is not lifted by that."""
+    if not save.needs:
+        return record
+    limits = ReleaseRequest(save.needs.memory, save.needs.disk, save.needs.cores, save.time_limit)
     needs, time_limit = raised(record.needs, record.time_limit, limits)
-    return replace(record, needs=needs, time_limit=time_limit)
+    is_lifted = save.time_limit is None and record.checkpoint == save.saved.checkpoint
+    return replace(record, needs=needs, time_limit=None if is_lifted else time_limit)
 
 
 def _as_ended(record: JobRecord) -> JobRecord:

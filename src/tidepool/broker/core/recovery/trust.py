@@ -242,6 +242,8 @@ class LedgerTrust:
             if member := self._members.get(name):
                 until = max(hello.listed_until, review.lists_until.get(member.campus, 0.0))
                 review = replace(review, lists_until=review.lists_until | {member.campus: until})
+            if stamp and self._outbox.lacks_write(stamp):
+                review = replace(review, saw_lost_write=True)
             lacks_list = hello.was_away if hello.lacks_list is None else hello.lacks_list
             if name not in doubt.review.heard and (lacks_list or not self._saw_the_end(review, stamp)):
                 review = replace(review, lacks_saves=True, lacks_lists=True)
@@ -388,7 +390,9 @@ class LedgerTrust:
 
     def _conclude(self, review: Review) -> None:
         if not review.lacks_lists:
-            self._lost_saves.hold_unlisted(review.lists_until, are_current=not review.lacks_saves)
+            self._lost_saves.hold_unlisted(
+                review.lists_until, are_current=not review.lacks_saves, saw_lost_write=review.saw_lost_write
+            )
         if review.lacks_saves:
             self._unheard.hold_jobs()
         if review.is_after_halt and not review.wants_admin:  # a running controller had every revocation

@@ -1,0 +1,12 @@
+# 10306: stolen keys stayed good
+
+State: fixed.
+
+**Found by** independent testing of procedures.
+
+**A restore after a new key.** It put the backup's own row of its broker over the later ledger's, in case that had been revoked. So the old key came back, into a ledger that had already been purged, and with a used token it fetched the pool's new keys.
+The row now has no key if the pool's has changed.
+
+**`backup encrypt FILE --replace`** with the present file changed nothing and reported success. It is now refused. The code is not `conflict`, for which the command deletes a file that it has just made.
+
+**Tests.** The last of `tests/server/test_repeated_restores.py`, and `tests/acceptance/test_encrypted_backups.py`.
