@@ -1,9 +1,11 @@
 """A write that the host refused is noticed, though it leaves no trace. `drills.desktop` has a real quota."""
 
+import asyncio
 import os
 import subprocess
 
 import pytest
+from msgspec.structs import replace
 
 from tidepool.drivers.sandbox.guards import host_disk, space
 from tidepool.model.job import Cause, Outcome
@@ -56,3 +58,47 @@ async def test_xfs_that_was_filled_between_two_looks_loses_the_job(
         os.posix_fallocate(file.fileno(), 0, int(share * (space.Space.of(folder).free - 8 * MIB)))
         file.truncate(0)
     assert (await job.finish()).cause is cause
+
+
+def growing_up_to(job, most):
+    """As a host does."""
+    loop = asyncio.get_running_loop()
+
+    def is_spared(outcome):
+        if outcome.used <= most:
+            loop.call_soon_threadsafe(setattr, job.launch, "limits", replace(job.launch.limits, disk=most))
+        return True
+
+    job.launch.is_spared = is_spared
+
+
+@pytest.mark.parametrize(("most", "cause"), [(400, Cause.EXITED), (200, Cause.DISK_LIMIT)])
+async def test_an_fallocate_gets_what_the_host_gives_and_not_what_max_disk_allows(start, most, cause):
+    job = await start("fallocate -l 300MiB big", disk=100 * MIB, max_disk=1 << 40)
+    growing_up_to(job, most * MIB)
+    assert (await job.finish()).cause is cause
+    assert bool((job.work / "big").stat().st_blocks) == (cause is Cause.EXITED)
+
+
+@pytest.mark.parametrize(
+    ("before", "after", "cause"), [(100, 400, Cause.EXITED), (400, 100, Cause.DISK_LIMIT)]
+)
+async def test_and_is_held_to_a_limit_that_has_been_edited(start, before, after, cause):
+    job = await start(f"{WAIT}; fallocate -l 300MiB big; rm big", disk=before * MIB)
+    await job.reach_safe_point()
+    job.launch.limits = replace(job.launch.limits, disk=after * MIB)
+    assert (await job.finish()).cause is cause
+
+
+@pytest.mark.parametrize(("spare", "made"), [(0, 1), (1 << 40, 2)])
+async def test_several_take_no_room_that_is_another_jobs(start, spare, made):
+    job = await start("for i in 1 2 3 4; do fallocate -l 70MiB big$i; done", disk=100 * MIB)
+    job.launch.use.spare_disk = lambda: spare
+    assert (await job.finish()).cause is Cause.DISK_LIMIT
+    assert sum(bool(path.stat().st_blocks) for path in job.work.iterdir()) == made
+
+
+async def test_what_a_file_has_or_the_job_has_freed_does_not_count_twice(start):
+    again = "touch big; fallocate -n -l 70MiB big; fallocate -n -l 70MiB big; fallocate -l 80MiB big; rm big"
+    job = await start(f"set -e; for i in 1 2 3; do {again}; done", disk=100 * MIB)
+    assert await job.finish() == Outcome(Cause.EXITED, 0)

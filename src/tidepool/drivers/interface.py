@@ -68,6 +68,7 @@ class Use:
     # The memory that it takes now, with any directory that is there. It blocks, and is set once the job runs.
     measure: Callable[[], int] | None = None
     note_peaks: Callable[[], None] = lambda: None  # it blocks
+    spare_disk: Callable[[], int] = int  # free on its file system, beyond what the other jobs may yet take
     init: Callable[[], int | None] = lambda: None  # the first of `pids`, which is quicker to find
     pids: Callable[[], list[int]] = list  # of the sandbox, once the job runs
     own_pids: Callable[[], list[int]] = list  # without the sandbox's

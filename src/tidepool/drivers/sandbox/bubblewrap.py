@@ -284,9 +284,8 @@ def _size_seen(launch: Launch) -> Resources:
 
 
 def confinement(launch: Launch) -> tuple[int, ...]:
-    """For process 1's `main`: the most processes, memory and disk, the job's oom_score_adj, and its nice."""
-    limits = _size_seen(launch)
-    return MAX_PROCESSES, limits.memory, limits.disk, _oom_score(launch), NICE_RANGE * launch.gives_way
+    """For process 1's `main`: the most processes and memory, the job's oom_score_adj, and its nice."""
+    return MAX_PROCESSES, _size_seen(launch).memory, _oom_score(launch), NICE_RANGE * launch.gives_way
 
 
 def _plan_without_snapshots(launch: Launch) -> Plan:

@@ -158,7 +158,7 @@ class JobCgroup:
         if counts["oom"] == "0":
             return Outcome(Cause.LOST, detail="the host ran out of memory")
         detail = f"the kernel stopped it at {(self._allowed + self._headroom) >> 20} MB"
-        return Outcome(Cause.MEMORY_LIMIT, detail=detail)
+        return Outcome(Cause.MEMORY_LIMIT, detail=detail, used=self._allowed + 1)
 
     def remove(self) -> None:
         with _limiting:

@@ -16,7 +16,7 @@ from tidepool import linux, process_tree
 from tidepool.drivers.interface import Launch
 from tidepool.drivers.sandbox import autogroups, bubblewrap, inside
 from tidepool.drivers.sandbox.cgroups import JobCgroup
-from tidepool.drivers.sandbox.guards import usage
+from tidepool.drivers.sandbox.guards.allocating import Allowances
 from tidepool.drivers.sandbox.guards.host_disk import NO_ROOM
 from tidepool.drivers.sandbox.guards.signal_watch import UNWATCHED, SignalWatch
 from tidepool.drivers.sandbox.leftovers import Leftovers, Wait
@@ -49,6 +49,8 @@ class Run(ABC):
         self._code: int | None = None  # the command's, while it lingers
         self.leftovers = Leftovers()
         self._signals = SignalWatch()
+        self._allowances = Allowances(launch)
+        self._refusal: Outcome | None = None  # of an `fallocate`
         self._reports, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
         self._reports.setblocking(False)
         with theirs:
@@ -176,7 +178,11 @@ class Run(ABC):
             except ConnectionResetError:  # it ended with a request unread, and its last report comes next
                 continue
             kind, _, text = (report := packet.decode(errors="replace")).partition(" ")
-            if not self._take_in(kind, text):
+            if kind == "allocating":
+                if refusal := await self._allowances.answer(text):
+                    self._refusal = refusal
+                    self.kill()
+            elif not self._take_in(kind, text):
                 return report
 
     def _take_in(self, kind: str, text: str) -> bool:
@@ -253,14 +259,14 @@ class Run(ABC):
 
     def _outcome(self, report: str, complaint: str) -> Outcome:
         kind, _, detail = report.partition(" ")
+        if self._refusal:
+            return self._refusal
         if kind == "cannot_start":
             return Outcome(Cause.CANNOT_START, 127, detail)
         if kind == "cannot_watch":
             return Outcome(Cause.HOST_FAULT, detail=f"the sandbox cannot watch the job: {detail}")
         if kind == "unkept":  # a promise to the job, which a restore has broken
             return Outcome(Cause.EXITED, 1, detail)
-        if kind == "too_much":
-            return usage.over_disk_limit(int(detail), self._launch.limits.disk)
         if kind == "no_room":
             return NO_ROOM
         code = self._process.returncode

@@ -97,6 +97,7 @@ class HostDisk:
 
     def guard(self, sandbox: Sandbox, launch: Launch) -> Sandbox:
         guarded = GuardedSandbox(self, sandbox, launch)
+        launch.use.spare_disk = lambda: self._spare_beside(guarded)
         with self._sampler_lock:
             self._guarded |= {guarded}
             if not self._is_sampling:
@@ -142,6 +143,11 @@ class HostDisk:
         if (now := time.monotonic()) >= self._overcommit_at:
             self._overcommit_at = now + self._overcommit_pause
             self._overcommit_pause *= 2
+
+    def _spare_beside(self, guarded: "GuardedSandbox") -> int:
+        others = (each.launch for each in self._guarded if each is not guarded)
+        promised = sum(max(self._headroom(each, each.disk_used.bytes), 0) for each in others)
+        return Space.of(self._folder).beyond(2) - promised
 
     def _is_in_doubt(self, guarded: "GuardedSandbox", free: int) -> bool:
         launch = guarded.launch

@@ -5,6 +5,7 @@ from its refusal, and its neighbours from their failed writes.
 """
 
 import os
+import time
 
 from tidepool.drivers.sandbox.init.seccomp import (
     ALLOW,
@@ -24,6 +25,7 @@ if TYPE_CHECKING:
     from collections.abc import Callable
 
 LARGE_BYTES = 64 << 20  # the agent's reserve, which anything smaller fits in
+ALLOWED = "/run/tidepool/allowed-"  # and a number: the agent's answer
 _FALLOCATE = {"x86_64": 285, "aarch64": 47}[os.uname().machine]
 _FREES = 0x02 | 0x08 | 0x20  # the modes that punch, collapse and insert holes
 _MODE, _LENGTH = ARGUMENTS + 8, ARGUMENTS + 24
@@ -54,8 +56,26 @@ class Allocations:
             return
         if not space.f_blocks or length >= 1 << 63:  # a `memfd`, or a negative length
             return
-        if length > self._limit:
-            self._end(f"too_much {length}")
         has = min(file.st_blocks * 512, max(file.st_size - arguments[2], 0))  # at most, of that range
+        past_end = max(file.st_blocks * 512 - file.st_size, 0)
+        self._require_allowed(length, max(length - has - past_end, 0))
         if length - has > space.f_bavail * space.f_frsize - LARGE_BYTES:
             self._end("no_room")
+
+    def _require_allowed(self, length: int, more: int) -> None:
+        if length > self._limit:
+            self._end("too_much")
+
+
+class AskedAllocations(Allocations):
+    """Only the agent knows what the job may have by now. It ends the sandbox if that is too little."""
+
+    def __init__(self, report: "Callable[[str], object]", end: "Callable[[str], object]") -> None:
+        super().__init__(0, end)
+        self._report = report
+
+    def _require_allowed(self, length: int, more: int) -> None:
+        number, seconds = time.time_ns(), 0.0002
+        self._report(f"allocating {number} {length} {more}")
+        while not os.path.exists(f"{ALLOWED}{number}"):
+            time.sleep(seconds := min(1.5 * seconds, 0.05))

@@ -6,7 +6,7 @@ import sys
 
 from tidepool.drivers.sandbox.init import seccomp, sleeper
 from tidepool.drivers.sandbox.init import supervision as init
-from tidepool.drivers.sandbox.init.allocations import Allocations
+from tidepool.drivers.sandbox.init.allocations import AskedAllocations
 from tidepool.drivers.sandbox.init.exits import Exits
 
 
@@ -15,7 +15,6 @@ def main(
     environment: dict[str, str],
     max_processes: int,
     memory: int,
-    disk: int,
     oom_score: int,
     nice: int,
 ) -> None:
@@ -23,7 +22,7 @@ def main(
     descriptors = [int(number) for number in sys.argv[2:]]
     exits = Exits(lambda text: init.report(f"left_off {text}"), may_be_asked=True)
     exits.tell_log = lambda path: init.report(f"log {path}")
-    allocations = Allocations(disk, init.end)
+    allocations = AskedAllocations(init.report, init.end)
     try:
         sleeper.start()
         seccomp.listen([exits, allocations, init.IDLE_DISK], exits)

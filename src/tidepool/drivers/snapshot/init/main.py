@@ -11,7 +11,7 @@ from functools import partial
 
 from tidepool.drivers.sandbox.init import seccomp, sleeper
 from tidepool.drivers.sandbox.init import supervision as init
-from tidepool.drivers.sandbox.init.allocations import Allocations
+from tidepool.drivers.sandbox.init.allocations import AskedAllocations
 from tidepool.drivers.sandbox.init.capabilities import keep_only
 from tidepool.drivers.sandbox.init.exits import RESTART_CODE, Exits
 from tidepool.drivers.sandbox.init.procfs import read_proc
@@ -137,7 +137,6 @@ def main(
     environment: "dict[str, str]",
     max_processes: int,
     memory: int,
-    disk: int,
     oom_score: int,
     nice: int,
     first_pid: int,
@@ -164,7 +163,7 @@ def main(
             identity.mount_table()
         keep_only(privileges.FOR_ENGINE)
         sleeper.start()
-        allocations = Allocations(disk, init.end)
+        allocations = AskedAllocations(init.report, init.end)
         watchers: list[seccomp.Watcher] = [exits, allocations, init.IDLE_DISK]
         if first_pid:
             refusals.install()
