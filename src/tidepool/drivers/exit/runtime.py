@@ -1,6 +1,5 @@
 """The runtime that runs a job as ordinary processes under bubblewrap. It never runs one any other way."""
 
-import asyncio
 import os
 import platform
 import re
@@ -21,6 +20,7 @@ from tidepool.model.ids import JobId
 from tidepool.model.job import Cause, Outcome
 from tidepool.model.job_paths import SOFTWARE
 from tidepool.model.spec import EXIT, JobSpec
+from tidepool.tasks import in_thread
 
 OLDEST_LINUX = (5, 5)  # for seccomp to let a held call go on
 ARCHITECTURES = ("x86_64", "aarch64")  # whose system calls the sandbox knows by number
@@ -74,7 +74,7 @@ class ProcessRuntime(BaseRuntime):
         try:
             return await self._try_in(place, spec, devices)
         finally:
-            await asyncio.to_thread(remove_tree, place)
+            await in_thread(remove_tree, place)
 
     async def _try_in(self, place: Path, spec: JobSpec, devices: tuple[Path, ...]) -> Outcome:
         work, scratch, stdout, stderr = (place / name for name in ("work", "scratch", "stdout", "stderr"))

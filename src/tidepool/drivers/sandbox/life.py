@@ -19,6 +19,7 @@ from tidepool.drivers.sandbox.guards.watch import Watch, memory_for_cgroup
 from tidepool.drivers.sandbox.run import Run
 from tidepool.model.job import Cause, Outcome
 from tidepool.model.spec import CHECKPOINT_EXIT_CODE
+from tidepool.tasks import uninterrupted
 
 OWN_END_SECONDS = 1.0  # for a run that was signalled, as only its own end tells a shutdown from a kill
 R = TypeVar("R", bound=Run)
@@ -55,13 +56,19 @@ class Life(ABC, Generic[R]):
         return self._life.result()
 
     async def kill(self) -> None:
+        """No cancellation cuts it short, or threads and files would be left for good."""
         self._verdict = self._verdict or Outcome(Cause.LOST, detail="stopped by the host")
+        await uninterrupted(self._kill())
+
+    async def _kill(self) -> None:
         self._go_on.set()
         if self._run:
             await self._run.kill_and_free()
         self._thaw()
-        await asyncio.shield(self._life)
-        await asyncio.to_thread(self._clear_away)
+        try:
+            await asyncio.shield(self._life)
+        finally:
+            await asyncio.to_thread(self._clear_away)
 
     @abstractmethod
     async def _run_once(self) -> Outcome: ...

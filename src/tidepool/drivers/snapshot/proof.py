@@ -19,6 +19,7 @@ from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import JobId
 from tidepool.model.job import Cause, Outcome
 from tidepool.model.spec import JobSpec
+from tidepool.tasks import in_thread
 
 PAGE = 4096
 KERNEL_FIX = (
@@ -53,7 +54,7 @@ async def save_and_restore(runtime: Runtime, folder: Path) -> None:
                     runtime, own / "second"
                 )
         finally:
-            await asyncio.to_thread(remove_tree, own)
+            await in_thread(remove_tree, own)
     except (Declined, OSError) as error:
         problem = str(error) or "a test job hung"
     if problem:
@@ -70,7 +71,7 @@ async def _problem_in_memory(runtime: Runtime, folder: Path) -> str:
     try:
         return (problem := await _problem(runtime, folder, memory.directory)) and f"in memory, {problem}"
     finally:
-        await asyncio.to_thread(memory.remove)
+        await in_thread(memory.remove)
 
 
 async def _problem(runtime: Runtime, folder: Path, state: Path) -> str:
@@ -88,7 +89,7 @@ async def _problem(runtime: Runtime, folder: Path, state: Path) -> str:
         if not isinstance(frozen := isinstance(await event, SafePoint) and await sandbox.freeze(), Frozen):
             await sandbox.kill()
             return f"a test job could not be saved: {_describe(await sandbox.next_event())}"
-        virtual_files = await asyncio.to_thread(VirtualFilesInMemory, frozen.virtual_files)
+        virtual_files = await in_thread(VirtualFilesInMemory, frozen.virtual_files)
     finally:
         await sandbox.kill()
         await event

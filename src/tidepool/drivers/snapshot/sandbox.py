@@ -191,8 +191,8 @@ class SnapshotSandbox(Life[SnapshotRun]):
             self._calls = None
 
     def _clear_away(self) -> None:
-        self._host_files.close()
         self._memory.close()
+        self._host_files.close()
         super()._clear_away()
 
     def _begin_image(self) -> None:

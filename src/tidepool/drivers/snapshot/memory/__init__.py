@@ -4,6 +4,7 @@ docs/formats/copy-store.md has the format, and journal/memory-in-snapshots.md th
 """
 
 import os
+import threading
 from pathlib import Path
 
 from tidepool.checkpoint.errors import BadCopy
@@ -22,10 +23,14 @@ class JobMemory:
         self._image, self._writes = image, WriteWatch()
         self._collector: Collector | None = None
         self._filler: Filler | None = None
+        self._closing, self._is_closed = threading.Lock(), False
 
     def before_dump(self) -> None:
-        self.release()
-        self._collector = Collector(self._image, self._writes)
+        with self._closing:
+            if self._is_closed:  # by a kill that overtook this thread. Nobody would stop the collector's.
+                raise OSError("the sandbox has ended")
+            self.release()
+            self._collector = Collector(self._image, self._writes)
 
     def gather(self, init: int, may_put_off: bool) -> bool:
         """Sets `extracts` while the job is held, or says that it must `compare` first. See `Collector`."""
@@ -62,8 +67,10 @@ class JobMemory:
             self._filler.close()
 
     def close(self) -> None:
-        self.release()
-        self._writes.close()
+        with self._closing:
+            self._is_closed = True
+            self.release()
+            self._writes.close()
 
     def explained(self, outcome: Outcome) -> Outcome:
         """If a restore failed for want of pages, CRIU knows only that the agent hung up."""
