@@ -30,6 +30,28 @@ def joined():
 used, unused = joined(), joined(); put(used + size, b"kept"); move(); move(); put(unused + 3 * size - 1, b"x")
 assert get(used + size, 4) == b"kept" and all(f"{at:x}-{at + 3 * size:x} rw-p" in open("/proc/self/maps").read() for at in (used, unused))
 """,
+    "shared memory that is unmapped for now": """
+libc.mremap.restype = ctypes.c_void_p
+at = new(8 * MIB, 0x21); put(at, noise(8 * MIB)); libc.munmap(L(at), L(MIB)); libc.munmap(L(at + 2 * MIB), L(6 * MIB)); move(); move()
+at = libc.mremap(L(at + MIB), L(MIB), L(7 * MIB + P), 1); assert get(at, 7 * MIB) == noise(8 * MIB)[MIB:]
+assert in_child(lambda: len(get(at + 7 * MIB, 1))) == -signal.SIGBUS
+assert not libc.remap_file_pages(L(at), P, 0, 0, 0) and get(at, P) == noise(8 * MIB)[:P]
+""",
+    "shared memory with a gap": """
+libc.mremap.restype = ctypes.c_void_p
+at = new(3 * MIB, 0x21); put(at, noise(3 * MIB)); libc.munmap(L(at + MIB), L(MIB)); worker(); move(); move(); join()
+assert get(libc.mremap(L(at), L(MIB), L(3 * MIB), 1), 3 * MIB) == noise(3 * MIB)
+""",
+    "a reserve that is taken up in steps": """
+libc.mremap.restype = ctypes.c_long
+areas = [libc.mmap(L(0), L(8 * MIB), 0, flags, -1, L(0)) + MIB for flags in (PRIVATE, PRIVATE | 0x4000)]
+areas += [libc.mmap(L(0x6e000000), L(32 * MIB), 0, PRIVATE | 0x100000, -1, L(0)) + 17 * MIB]  # where the engine has its code
+for at in areas: libc.mprotect(L(at), L(2 * MIB), 3); put(at, noise(2 * MIB)); libc.mprotect(L(at + MIB), L(MIB), 1)
+move(); move()
+for at in areas:
+    libc.mprotect(L(at), L(4 * MIB), 3); put(at + 2 * MIB, noise(2 * MIB))
+    assert (moved := libc.mremap(L(at), L(4 * MIB), L(32 * MIB), 1)) != -1 and get(moved, 4 * MIB) == 2 * noise(2 * MIB)
+""",
     "a locked page before forks": """
 at = new(4 * MIB); put(at, noise(4 * MIB)); assert not libc.mlock(L(at + MIB), 9)
 for _ in "12": worker(after=lambda _: get(at, 4 * MIB) == noise(4 * MIB))

@@ -388,6 +388,31 @@ static int pages_map_new(int pid, struct vma_area *vma, char *at, uint64_t size)
 	return in_granted_pieces(size, mmap(at + done, piece, rights, flags, e->fd, e->pgoff + done) == MAP_FAILED ? -errno : 0);
 }
 
+/* The kernel joins two plain mappings only if each was first written where it lies, and at most one by itself. A
+ * program needs that to resize a range that it has taken up in steps. So this one grows from the neighbour `before`
+ * it, or from a page at its own address, or failing that from one further down. */
+static bool pages_map_joinable(const VmaEntry *e, char *at, const VmaEntry *before, char *its_end)
+{
+	uint64_t size = e->end - e->start, below = 0;
+	char *seed, *grown;
+
+	if ((e->flags & ~MAP_NORESERVE) != (MAP_PRIVATE | MAP_ANONYMOUS) || e->status & (VMA_AREA_VDSO | VMA_AREA_AIORING))
+		return false;
+	if (before && before->end == e->start && its_end == at && before->flags == e->flags && before->madv == e->madv)
+		return !munmap(at, size) && mremap(at - PAGE_SIZE, PAGE_SIZE, PAGE_SIZE + size, 0) != MAP_FAILED &&
+		       !mprotect(at, size, e->prot | PROT_WRITE);
+	while ((seed = mmap((char *)e->start - below, PAGE_SIZE, e->prot | PROT_WRITE, e->flags | MAP_FIXED_NOREPLACE, -1, 0)) == MAP_FAILED)
+		if (errno != EEXIST || (below = 2 * below ?: PAGES_HUGE) >= e->start)
+			return false;
+	*(volatile char *)seed = 0;
+	madvise(seed, PAGE_SIZE, MADV_DONTNEED);
+	if ((grown = below ? mremap(seed, PAGE_SIZE, below + PAGE_SIZE, MREMAP_MAYMOVE) : seed) == MAP_FAILED)
+		return munmap(seed, PAGE_SIZE), false;
+	if (below)
+		munmap(grown, below);
+	return mremap(grown + below, PAGE_SIZE, size, MREMAP_MAYMOVE | MREMAP_FIXED, at) == at || (munmap(grown + below, PAGE_SIZE), false);
+}
+
 /* Its `flags` are 0 if it is plain, or else a process that has such a mapping at its start. */
 static int pages_map_common(struct pages_mapping *area, char **at)
 {
@@ -451,15 +476,18 @@ int pages_before_fork(struct pstree_item *child)
 /* `area` is the common one that it begins as, from 1. */
 static int pages_map(int pid, struct vma_area *vma, char *at, uint64_t area)
 {
+	static struct { int pid; VmaEntry *e; char *end; } last; /* if that was made joinable */
 	struct pages_mapping *common = pages_common.mappings + area - 1;
 	VmaEntry *e = vma->e;
 	uint64_t size = e->end - e->start;
+	bool is_joinable = !area && pages_map_joinable(e, at, last.pid == pid ? last.e : NULL, last.end);
 
+	last.pid = pid, last.e = is_joinable ? e : NULL, last.end = at + size;
 	if (area && (area > pages_common.count || e->start < common->start || common->end < e->end))
 		return errno = EINVAL, pages_fail("find what the processes share");
 	if (area ? mremap(pages_common.places[area - 1] + (e->start - common->start), size, size, MREMAP_FIXED | MREMAP_MAYMOVE, at) != at ||
 			    mprotect(at, size, e->prot | PROT_WRITE) :
-		   pages_map_new(pid, vma, at, size))
+		   !is_joinable && pages_map_new(pid, vma, at, size))
 		return pages_fail("map the saved memory");
 	if (e->has_madv && e->madv & (1UL << MADV_HUGEPAGE | 1UL << MADV_NOHUGEPAGE))
 		madvise(at, size, e->madv & 1UL << MADV_HUGEPAGE ? MADV_HUGEPAGE : MADV_NOHUGEPAGE);

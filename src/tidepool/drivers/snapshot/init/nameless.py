@@ -12,6 +12,9 @@ from tidepool.drivers.snapshot.init.part import Part, passing
 
 DELETED = " (deleted)"
 TOPS = tuple(f"{top}/" for top in work.WRITABLE)
+_ANONYMOUS = (
+    f"/dev/zero{DELETED}"  # shared memory. A job can grow its mapping back over all that it unmapped.
+)
 _LONGEST_NAME = 235
 
 
@@ -36,8 +39,8 @@ class Nameless(Part):
                     if status.st_nlink and path.startswith(TOPS):
                         relinked[status.st_dev, status.st_ino] = path
             for mapping in process.mappings:
-                if _is_nameless(mapping.path):
-                    mapped[mapping.device, mapping.inode] = mapping.path
+                if _is_nameless(path := f"/memfd:{DELETED}" if mapping.path == _ANONYMOUS else mapping.path):
+                    mapped[mapping.device, mapping.inode] = path
         names = _Names()
         for file, path in (relinked | mapped).items():
             links = [each for each in reachable.get(file[1], ()) if _top(os.readlink(each)) == _top(path)]
