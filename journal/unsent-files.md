@@ -33,7 +33,7 @@ At first the plugin's directory was the lowest folder that held all of a rule's 
 - **The host's own opens.** Only a capture opens a file that is all hole. The watch is read to its end once the job is frozen, and is deaf until it resumes. If the job was not held all that time, or the queue overflowed, the instance is lost and goes back to its last snapshot. No snapshot follows a use.
 - **Restores.** A placeholder is known by the nanoseconds of its time, which travel with it through renames. One that loses them, as by `utime`, counts as used.
 - **Overwriting is no use,** or a workflow would fail on every `Rplots.pdf` that a local run had left. But `>` and `>>` both give an open and then a change. So a placeholder is setuid: a truncation clears that bit and changes the size in one event, and a write takes two. A file that still has a hole afterwards was only resized, and counts as used.
-- **Many files.** A user has some 60,000 watches for 8 GB. Past 5,000 in a job, files are watched through their folders. That hears no open through a hard link in another folder, so the host also compares those files' change times. It still misses one that the job then deletes, or whose mode it changes.
+- **Many files.** A user has some 60,000 watches for 8 GB. Past 5,000 in a job ([now half of them](bugs/10223-rule-beside-many-files.md)), files are watched through their folders. That hears no open through a hard link in another folder, so the host also compares those files' change times. It still misses one that the job then deletes, or whose mode it changes.
 - **Links and moves** open nothing. The plugin looks for them when the rule ends.
 
 This replaced the guesses from holes and access times about what had been appended, torn or read.

@@ -4,6 +4,8 @@ import os
 import stat
 import subprocess
 import sys
+import tracemalloc
+from contextlib import closing
 from functools import wraps
 from pathlib import Path
 
@@ -101,6 +103,53 @@ def test_a_watch_that_has_lost_events_says_so(tmp_path):
     with pytest.raises(placeholders.LostEvents):
         watch.check()
     watch.close()
+
+
+def laid_out(tmp_path, **counts):
+    files = [Unsent(name.encode(), stat.S_IFDIR | 0o755, 0, 0) for name in counts]
+    paths = (f"{name}/{number}".encode() for name, count in counts.items() for number in range(count))
+    (tmp_path / "work").mkdir()
+    (tmp_path / "work" / LIST).write_bytes(
+        msgspec.msgpack.encode(files + [Unsent(path, stat.S_IFREG | 0o644, 5, 0) for path in paths])
+    )
+    placeholders.lay_out(tmp_path)
+    return tmp_path / "work"
+
+
+@pytest.mark.parametrize(
+    ("kernels_limit", "folder", "script"),
+    [
+        (60_000, "large", "dd if=/dev/zero of=a bs=80 count=20000; dd if=a of=b bs=80"),
+        (0, "small", "dd if=/dev/zero of=a bs=80 count=20000; dd if=a of=b bs=80"),
+        (0, "large", "exec 3>>log 4>>other; for i in $(seq 20000); do echo >&3; echo >&4; done"),
+    ],
+    ids=["with watches to spare", "in another folder", "writes"],
+)
+def test_a_jobs_own_work_beside_many_placeholders_is_not_heard(
+    tmp_path, monkeypatch, kernels_limit, folder, script
+):
+    (limit := tmp_path / "limit").write_text(str(kernels_limit))
+    monkeypatch.setattr(placeholders, "_USERS_WATCHES", limit, raising=False)
+    work = laid_out(tmp_path, large=6000, small=3)
+    with closing(placeholders.Watch(tmp_path)) as watch:
+        subprocess.run(["bash", "-c", script], cwd=work / folder, check=True)
+        assert len(list(watch._events())) < 10
+        (work / "large/999").read_bytes()
+        with pytest.raises(placeholders.Used):
+            watch.check_still()
+
+
+def test_a_list_is_counted_before_it_is_decoded(tmp_path):
+    (tmp_path / "work").mkdir()
+    one, count = msgspec.msgpack.encode([b"a", 0, 0, 0]), 2_000_000
+    (tmp_path / "work" / LIST).write_bytes(b"\xdd" + count.to_bytes(4) + one * count)
+    tracemalloc.start()
+    try:
+        with pytest.raises(ValueError, match="500000"):
+            placeholders.lay_out(tmp_path)
+        assert tracemalloc.get_traced_memory()[1] < 150 << 20
+    finally:
+        tracemalloc.stop()
 
 
 @pytest.mark.parametrize("path", [b"../x", b"/x", b"no/folder", b"x" * 300, b"a\0b"])
@@ -238,6 +287,18 @@ async def test_an_image_keeps_its_own_names_among_the_tripwires(wired, tmp_path)
     image = {"launch": {"container": root.parent}, "container": Bundle("0" * 64, 0)}
     for look, code in (("ls /opt/tool", 0), ("ls /mnt/refs; true", 1), ("ls /usr/db/; true", 1)):
         assert (await (await wired(look, wires=wires, **image)).finish()).outcome.exit_code == code
+
+
+@pytest.mark.parametrize("has_file", [False, True])
+async def test_a_link_in_an_image_tells_nothing_of_the_hosts_files(wired, tmp_path, has_file):
+    make_root(root := tmp_path / "image/root")
+    root.with_name("variables").touch()
+    (private := tmp_path / "private").mkdir()
+    (private / ("diary" if has_file else "other")).touch()
+    (root / "peek").symlink_to(private)
+    image = {"launch": {"container": root.parent}, "container": Bundle("0" * 64, 0)}
+    job = await wired("test -L /peek/diary && echo made", {"/peek/diary": b"x"}, wires=(), **image)
+    assert (await job.finish()).stdout == "made\n"
 
 
 @pytest.fixture

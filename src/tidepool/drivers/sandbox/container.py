@@ -46,7 +46,7 @@ def variables(image: Path) -> dict[str, str]:
     given = _as_given(image)
     home = given.get("HOME", "/root").rstrip("/")
     given |= {name: TMP for name in _FOR_TEMPORARY_FILES if given.get(name, TMP) not in (*SCRATCH, WORK)}
-    if _folder_in(image / ROOT, f"{home}/.local/lib"):  # from `pip install --user`
+    if folder_in(image / ROOT, f"{home}/.local/lib"):  # from `pip install --user`
         given.setdefault("PYTHONUSERBASE", f"{home}/.local")
     if "HOME" in given and home not in (*SCRATCH, WORK):
         for name, value in given.items():
@@ -142,7 +142,7 @@ def _entries(real: Path, source: Path, at: str, taken: set[str], above: set[str]
 
 def _behind_link(root: Path, at: str, taken: set[str], above: set[str]) -> Iterator[list[str]]:
     """A link that something of ours lies under becomes a folder, with a link to each name that it led to."""
-    if (folder := _folder_in(root, at)) is None:
+    if (folder := folder_in(root, at)) is None:
         return
     yield ["--dir", at]
     for name in sorted(os.listdir(root / folder)):
@@ -152,7 +152,7 @@ def _behind_link(root: Path, at: str, taken: set[str], above: set[str]) -> Itera
             yield ["--symlink", str("/" / folder / name), path]
 
 
-def _folder_in(root: Path, path: str) -> PurePosixPath | None:
+def folder_in(root: Path, path: str) -> PurePosixPath | None:
     """Follows links as the job would, so that none leads out to the host."""
     found, names, links = PurePosixPath(), path.split("/")[::-1], 0
     while names:

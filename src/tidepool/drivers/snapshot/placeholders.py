@@ -5,10 +5,13 @@ import errno
 import os
 import stat
 import struct
+import threading
+from collections import Counter
 from collections.abc import Iterator, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
+from typing import Annotated
 
 import msgspec
 
@@ -18,13 +21,18 @@ from tidepool.files.cursor import Cursor, Place
 from tidepool.model.job_paths import SCRATCH_FOLDERS
 from tidepool.model.unsent import LIST, MARK, MOST_UNSENT, WIRE_MARK, Unsent
 
-MOST_OWN_WATCHES = 5_000  # all jobs share some 60,000 for 8 GB, so further files are watched by their folders
+# A file's own watch is silent, and its folder's hears every read there. A user has some 60,000 for 8 GB.
+LEAST_OWN_WATCHES, MOST_OWN_WATCHES = 5_000, MOST_UNSENT  # for a job
+_USERS_WATCHES = Path("/proc/sys/fs/inotify/max_user_watches")  # of which all jobs together take half
+_LIST = msgspec.msgpack.Decoder(Annotated[list[Unsent], msgspec.Meta(max_length=MOST_UNSENT)])
 _MOST_LIST_BYTES = 128 << 20
 _ACCESS, _MODIFY, _ATTRIB, _CLOSE, _OPEN = 0x1, 0x2, 0x4, 0x18, 0x20
 _MOVED_FROM, _MOVED_TO, _DELETE, _OVERFLOW, _IGNORED, _NO_LINKS = 0x40, 0x80, 0x200, 0x4000, 0x8000, 0x2000000
 _USES = _ACCESS | _MODIFY | _ATTRIB | _CLOSE | _OPEN
 # Only a truncation changes a file's size and clears its setuid bit in one event. A write takes two.
 _TRUNCATED = _MODIFY | _ATTRIB
+# A write needs an open, and a truncation's event is reported whole for its other bit.
+_IN_FOLDER = _USES & ~_MODIFY | _MOVED_FROM | _MOVED_TO | _DELETE
 _FAULTS_OF_THE_LIST = (errno.ENOENT, errno.ENAMETOOLONG, errno.EFBIG, errno.EINVAL)
 _SCRATCH = {f"{at[1:]}/".encode(): f"{name}/".encode() for name, at in SCRATCH_FOLDERS.items()}
 _EVENT = struct.Struct("iIII")
@@ -44,11 +52,9 @@ def lay_out(state: Path, folders: Sequence[str] = ()) -> bool:
     work, mounts = state / "work", tuple(os.fsencode(f"{each}/") for each in folders)
     try:
         with open_under(work, LIST) as file:
-            listed = msgspec.msgpack.decode(file.read(_MOST_LIST_BYTES), type=list[Unsent])
+            listed = _LIST.decode(file.read(_MOST_LIST_BYTES))  # which counts before it decodes
     except FileNotFoundError:
         return False
-    if len(listed) > MOST_UNSENT:
-        raise ValueError(f"it has over {MOST_UNSENT:,} names")
     with Cursor(force=True) as cursor:
         for each in listed:
             if not {b"", b".", b".."}.isdisjoint(each.path.split(b"/")):
@@ -107,6 +113,26 @@ class _Placeholder:
     changed_at: int
 
 
+class _Share:
+    """Of the kernel's watches, among an agent's jobs."""
+
+    def __init__(self) -> None:
+        self._lock, self._taken = threading.Lock(), 0
+
+    def take(self, wanted: int) -> int:
+        with self._lock:
+            left = int(_USERS_WATCHES.read_text()) // 2 - self._taken
+            self._taken += (count := min(wanted, max(left, LEAST_OWN_WATCHES), MOST_OWN_WATCHES))
+            return count
+
+    def give_back(self, count: int) -> None:
+        with self._lock:
+            self._taken -= count
+
+
+_share = _Share()
+
+
 class Watch:
     """Make it while nothing runs in the folder. The kernel does not say who opened a file."""
 
@@ -116,15 +142,21 @@ class Watch:
         self._opened: dict[tuple[int, bytes], _Placeholder] = {}  # and not yet known to have been emptied
         self._changed: set[tuple[int, bytes]] = set()  # in their attributes
         self.under_wires: list[str] = []  # by their paths in the state
+        self._allowed = 0  # watches of single files
         self.descriptor = _checked(_libc.inotify_init1(os.O_CLOEXEC | os.O_NONBLOCK))
         try:
             with Cursor(force=True) as cursor, Cursor(force=True) as walker:
-                marked = [each for each in tree.walk(walker, state) if _is_marked(each.status)]
-                for place, status in marked:
+                found, used = [], set()
+                for place, status in tree.walk(walker, state):
                     if is_placeholder(status):
-                        self._add(*cursor.beside(place), place.path, status)
-                    else:
+                        found.append((place, status))
+                    elif stat.S_ISDIR(status.st_mode) and status.st_mtime_ns % 10**9 == WIRE_MARK:
                         self.under_wires.append(os.fsdecode(place.path))
+                    elif stat.S_ISREG(status.st_mode) and status.st_mtime_ns % 10**9 != MARK:
+                        used.add(_folder_of(place))
+                self._allowed = _share.take(len(found))
+                for place, status in _busiest_first(found, used) if len(found) > self._allowed else found:
+                    self._add(*cursor.beside(place), place.path, status)
             self.forget()
         except BaseException:
             self.close()
@@ -132,6 +164,7 @@ class Watch:
 
     def close(self) -> None:
         os.close(self.descriptor)
+        _share.give_back(self._allowed)
 
     def check(self) -> None:
         """Raises `Used` or `LostEvents`. A file that is being opened may yet be emptied, and so passes."""
@@ -180,10 +213,10 @@ class Watch:
         if not status.st_mode & stat.S_ISUID:
             os.chmod(name, status.st_mode | stat.S_ISUID, dir_fd=folder)
             status = os.stat(name, dir_fd=folder)
-        if len(self._watched) < MOST_OWN_WATCHES or status.st_nlink > 1:
+        if len(self._watched) < self._allowed or status.st_nlink > 1:
             within, mask, name = name, _USES | _NO_LINKS, b""
         else:
-            within, mask = b".", _USES | _MOVED_FROM | _MOVED_TO | _DELETE
+            within, mask = b".", _IN_FOLDER
         watch = _libc.inotify_add_watch(self.descriptor, b"/proc/self/fd/%d/%s" % (folder, within), mask)
         self._watched[_checked(watch), name] = _Placeholder(
             path, status.st_ino, status.st_size, status.st_ctime_ns
@@ -215,9 +248,16 @@ def is_placeholder(status: os.stat_result) -> bool:
     return stat.S_ISREG(status.st_mode) and status.st_size > 0 and status.st_mtime_ns % 10**9 == MARK
 
 
-def _is_marked(status: os.stat_result) -> bool:
-    is_under_a_wire = stat.S_ISDIR(status.st_mode) and status.st_mtime_ns % 10**9 == WIRE_MARK
-    return is_under_a_wire or is_placeholder(status)
+def _folder_of(place: Place) -> bytes:
+    return place.path.rpartition(b"/")[0]
+
+
+def _busiest_first(
+    found: list[tuple[Place, os.stat_result]], used: set[bytes]
+) -> list[tuple[Place, os.stat_result]]:
+    """Folders that have files of the job's own, and then the smallest. Each stays in one piece."""
+    sizes = Counter(_folder_of(place) for place, _ in found)
+    return sorted(found, key=lambda each: ((at := _folder_of(each[0])) not in used, sizes[at], at))
 
 
 def _checked(result: int) -> int:

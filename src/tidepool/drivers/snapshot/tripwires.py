@@ -12,6 +12,7 @@ import msgspec
 
 from tidepool.drivers.interface import Launch
 from tidepool.drivers.sandbox import bubblewrap, own_files
+from tidepool.drivers.sandbox.container import folder_in
 from tidepool.drivers.sandbox.folders import open_under
 from tidepool.drivers.sandbox.init import wires
 from tidepool.drivers.snapshot.unlisted import is_hidden
@@ -140,6 +141,7 @@ def _is_free(launch: Launch, at: str) -> bool:
 
 
 def _has_room(root: Path, at: str) -> bool:
-    path, *above = (root / str(each)[1:] for each in (Path(at), *Path(at).parents))
-    is_closed = any(~each.stat().st_mode & stat.S_IROTH for each in above if os.path.exists(each))
-    return not (os.path.lexists(path) or is_closed)  # a folder that gains a name is made anew
+    above = [folder_in(root, str(each)) for each in Path(at).parents]
+    is_closed = any(~(root / each).stat().st_mode & stat.S_IROTH for each in above if each)
+    is_taken = above[0] and os.path.lexists(root / above[0] / Path(at).name)
+    return not (is_taken or is_closed)  # a folder that gains a name is made anew
