@@ -45,7 +45,7 @@ def test_a_release_that_starts_nothing_erases_no_end_that_0_5_1_salvaged(is_canc
 @pytest.mark.parametrize(("outcome", "copies"), [((), 0), ((Cause.TIME_LIMIT, None), 1)])
 def test_a_drain_counts_the_checkpoint_of_a_failed_job_that_the_vault_never_had(outcome, copies):
     pool = Pool()
-    save(pool, job := pool.running())
+    save(pool, job := pool.running(time_limit=5))
     backup = list(pool.ledger.items())
     assert not pool.save(job) and not pool.end(job, *outcome)
     roll_forward(pool, backup)

@@ -51,7 +51,7 @@ def may_delete(pool, job):
 
 
 def test_holders_keep_a_failed_jobs_checkpoint_until_the_vault_has_it_for_a_week(pool):
-    job = saved(pool)
+    job = saved(pool, time_limit=5)
     assert not pool.end(job, Cause.TIME_LIMIT, None)
     used = pool.core.storage.used("ada")
     assert not pool.change(job, site.Exported(Origin(FILES, 1))), "the vault has no such bundle"
@@ -87,7 +87,7 @@ def test_the_campus_hears_when_a_checkpoint_that_was_never_exported_may_go(pool,
 
 
 def test_a_saved_failure_is_nothing_to_resume_from(pool):
-    job = pool.running()
+    job = pool.running(time_limit=5)
     assert not pool.save(job, end=Outcome(Cause.TIME_LIMIT))
     pool.core.control.cancel("ada", job)
     assert may_delete(pool, job)

@@ -186,6 +186,40 @@ def test_a_host_that_would_ignore_a_new_size_is_named():
     assert edit(pool, job, priority=1) == 1
 
 
+@pytest.mark.parametrize(
+    ("limit", "shared", "state"),
+    [
+        (None, 0, "failed"),
+        (41, 0, "restoring"),
+        (0, 0, "restoring"),
+        (30, 0, "failed"),
+        (30, 20, "restoring"),
+    ],
+)
+def test_only_the_ledgers_time_limit_fails_a_job(limit, shared, state):
+    pool = roomy()
+    pool.save(job := pool.running(time_limit=40))
+    edit(pool, job, time_limit=limit, priority=1)
+    ending = Ending(Outcome(Cause.TIME_LIMIT), use=ResourceUse(shared_seconds=shared))
+    assert not pool.change(job, site.End(1, ending, 40.0))
+    record = pool.record(job)
+    assert (record.state, record.failures) == (state, 0)
+    assert ("reached its time limit" if state == "failed" else "had been raised") in record.reason
+
+
+@pytest.mark.parametrize("edit_comes_first", [True, False])
+def test_no_edit_is_acknowledged_and_lost_to_a_saved_end(edit_comes_first):
+    pool = roomy()
+    job = pool.running(time_limit=40)
+    if edit_comes_first:
+        edit(pool, job, time_limit=3600)
+    assert not pool.save(job, end=Outcome(Cause.TIME_LIMIT), ran_seconds=40.0)
+    if edit_comes_first:
+        assert (pool.record(job).state, pool.record(job).saved) == ("queued", None)
+    else:
+        assert "has ended" in refused(Code.CONFLICT, edit, pool, job, time_limit=3600)
+
+
 def outgrown(pool, job, used, cause=Cause.MEMORY_LIMIT):
     pool.change(job, site.End(pool.record(job).epoch, Ending(Outcome(cause, used=used)), 7.0))
     return pool.record(job)

@@ -159,7 +159,7 @@ def test_an_upload_that_was_under_way_keeps_its_parts(broker, tmp_path):
 def test_the_files_of_a_silent_job_that_was_cut_short_are_wanted(broker, tmp_path, is_new):
     pool, manifest = Pool(), BundleManifest(Format.BUNDLE.version, (), ())
     digest, blob = blobs.encode(msgspec.msgpack.encode(manifest))
-    job = pool.running()
+    job = pool.running(time_limit=5)
     assert not pool.end(job, Cause.TIME_LIMIT, output=Output(), receipts=())
     record = replace(pool.record(job), results=Bundle(digest, 0))
     pool.ledger[Table.JOB.key(job)] = msgspec.msgpack.encode(record)

@@ -102,6 +102,8 @@ class Changes:
             return  # if it was removed, its campus has been sent the final record
         family, old = found
         action = change.action
+        if isinstance(action, End):
+            action = endings.by_the_ledger(old, action)
         try:
             _check_standing(old, campus, change)
             new = self._decide(old, family.submission.spec_of(task_of(old.id)), action)
@@ -238,6 +240,9 @@ class Changes:
             raise RefusedError("only a save that adopts a trial may be of its work")
         if proposal.checkpoint not in (record.draft, record.skipped):
             _check_is_next(record, proposal.checkpoint)
+        if endings.is_under_time_limit(record, proposal.end, proposal.ran_seconds, proposal.use):
+            why = endings.describe(endings.RAISED_LIMIT, record)  # a saved end would be final
+            return transitions.closed(record, transitions.waiting_state(record), why, code=Cause.LOST)
         if runner.host in save.holders or maker.host in save.holders:
             raise RefusedError("the runner is not one of the copies")
         holders = self._holders(save.holders)

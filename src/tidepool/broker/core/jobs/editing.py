@@ -51,6 +51,8 @@ class Editor:
             raise _invalid(f"max_running is for a whole array, and {job} is one job.{whole}")
         if not count:
             raise TidepoolError(Code.CONFLICT, f"{job} is over. `tidepool rerun` takes other limits.")
+        if record and _has_ended(record) and request.time_limit is not None:
+            raise _conflict(f"{job} has ended, and only its results are still on their way")
         self._old_brokers.require_none("An edit")
         self._check(family, [record] if record else self._examples(family), request)
         answer = Affected(job, count)
@@ -146,7 +148,11 @@ def _unfinished(family: Family) -> list[JobRecord]:
 
 def _as_edited(record: JobRecord, request: EditRequest) -> JobRecord:
     needs, time_limit = edited(record.needs, record.time_limit, request)
-    return replace(record, needs=needs, time_limit=time_limit)
+    return replace(record, needs=needs, time_limit=record.time_limit if _has_ended(record) else time_limit)
+
+
+def _has_ended(record: JobRecord) -> bool:
+    return record.saved is not None and record.saved.end is not None
 
 
 def _invalid(message: str) -> TidepoolError:

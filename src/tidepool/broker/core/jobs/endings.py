@@ -3,8 +3,11 @@
 from collections.abc import Sequence
 from enum import Enum, auto
 
+from msgspec.structs import replace
+
+from tidepool.model.growth import size_passed
 from tidepool.model.ids import HostName
-from tidepool.model.job import Cause, JobRecord, Outcome
+from tidepool.model.job import Cause, Ending, JobRecord, Outcome, ResourceUse
 from tidepool.model.reasons import Reason
 from tidepool.model.site_messages import End
 from tidepool.model.units import format_duration, format_size
@@ -12,6 +15,10 @@ from tidepool.model.units import format_duration, format_size
 OWN_FAILURES = (Cause.EXITED, Cause.MISSING_RESULT, Cause.KILLED, Cause.CANNOT_START)  # or a host's
 MAX_FAULTS = 3  # kills, or else failed starts, with no save between them
 SLOW_START_SECONDS = 10.0
+ROUNDING_SECONDS = 0.5  # between a host's sum of the time that a job has run, and the ledger's
+RAISED_LIMIT = Outcome(
+    Cause.LOST, detail="its host stopped it at a limit that had been raised", detail_code=Reason.RESIZED
+)
 
 
 class Verdict(Enum):
@@ -21,6 +28,25 @@ class Verdict(Enum):
     HOLD = auto()
     BLAME_HOST = auto()
     RESTORE = auto()
+
+
+def is_under_time_limit(
+    record: JobRecord, outcome: Outcome | None, ran_seconds: float, use: ResourceUse | None
+) -> bool:
+    """Whether its host stopped it at a limit that an edit had raised (rule 20)."""
+    if outcome is None or outcome.cause is not Cause.TIME_LIMIT or (record.saved and record.saved.end):
+        return False
+    ran = record.ran_seconds + ran_seconds - (record.use or ResourceUse()).joined(use).shared_seconds
+    return record.time_limit is None or ran + ROUNDING_SECONDS < record.time_limit
+
+
+def by_the_ledger(record: JobRecord, end: End) -> End:
+    """A limit that is no longer the job's only cost it an instance."""
+    outcome, use = end.ending.outcome, end.ending.use
+    is_within = (size := size_passed(outcome)) and 0 < outcome.used <= getattr(record.needs, size)
+    if is_within or is_under_time_limit(record, outcome, end.ran_seconds, use):
+        return replace(end, ending=Ending(RAISED_LIMIT, use=use))
+    return end
 
 
 def judge(

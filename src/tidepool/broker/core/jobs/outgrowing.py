@@ -21,8 +21,6 @@ def room_to_go_on(
         return ""
     needs = demand.needs
     limit, most = getattr(needs, size), getattr(ceiling(needs, spec), size)
-    if 0 < outcome.used <= limit:  # an edit has raised it meanwhile
-        return needs
     if getattr(spec, f"max_{size}") is None:
         return ""
     if (used := max(outcome.used, limit + 1)) > most:
