@@ -334,3 +334,18 @@ async def test_a_declared_link_into_a_drive_has_its_content(prepare, tmp_path):
     [got] = (each.parent for each in tmp_path.rglob("own.fa"))
     assert (got / "chosen/ref.fa").read_text() == (got / "best.fa").read_text() == "genome"
     assert (got / "ref.fa").is_symlink()
+
+
+@pytest.mark.parametrize(("before", "after"), [(20, 200), (200, 20)])
+async def test_a_guest_is_held_to_its_new_disk_and_says_what_it_used(prepare, before, after):
+    script = "echo begun; sleep 3; head -c 40M /dev/urandom >big; sync; sleep 3; rm big"
+    async with running(launch := await prepare(script, disk=before * MIB)) as sandbox:
+        await wait_for_output(launch)
+        for follow in launch.use.on_resize:
+            follow(replace(launch.limits, disk=after * MIB))
+        outcome = await sandbox.next_event()
+    if after > before:
+        assert outcome == Outcome(Cause.EXITED, 0)
+        assert 40 * MIB <= launch.use.guests_peak_disk < 50 * MIB
+    else:
+        assert outcome.cause is Cause.DISK_LIMIT and 20 * MIB < outcome.used < 50 * MIB

@@ -60,6 +60,7 @@ class Use:
     ended_written: int = 0  # of that, in sandboxes that have ended with exit 85
     peak_memory: int = 0
     peak_disk: int = 0
+    guests_peak_disk: int = 0  # of a VM, whose other sizes are those of its monitor and its files here
     cpu_seconds: float = 0.0  # of the whole sandbox
     cpu_notes: tuple[tuple[float, float], ...] = ()  # the monotonic clock and that, latest first
     ended_cpu_seconds: float = 0.0  # of that, in the command's runs that are over
@@ -72,6 +73,7 @@ class Use:
     init: Callable[[], int | None] = lambda: None  # the first of `pids`, which is quicker to find
     pids: Callable[[], list[int]] = list  # of the sandbox, once the job runs
     own_pids: Callable[[], list[int]] = list  # without the sandbox's
+    on_resize: list[Callable[[Resources], object]] = field(default_factory=list)  # told of each new grant
 
     def note_cpu(self, pids: list[int]) -> None:
         """Parents must come first, so that a child which is collected meanwhile does not count twice."""
@@ -83,7 +85,7 @@ class Use:
 class Launch:
     """One instance. Its paths belong under a folder that only the agent's user may enter.
 
-    The agent may change `limits` and `memory_room` while it runs, unless it is a VM.
+    The agent may change `limits` and `memory_room` while it runs, and then calls `use.on_resize`.
     """
 
     job: JobId

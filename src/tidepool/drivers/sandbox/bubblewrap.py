@@ -136,8 +136,18 @@ def prepare(launch: Launch) -> None:
     for name, content in (dict.fromkeys((OFFER_PATH, BACKGROUND_PATH), b"") | launch.control_files).items():
         (control / name).parent.mkdir(parents=True, exist_ok=True)
         (control / name).write_bytes(content)
+    show_memory(launch)
     give_to_jobs(launch.scratch)
     give_to_jobs(launch.directory)
+
+
+def show_memory(launch: Launch) -> None:
+    """In place, since the files are mounted one by one."""
+    for at, text in machine.memory_files(_size_seen(launch).memory).items():
+        with open(os.open(launch.scratch / Path(at).name, os.O_WRONLY | os.O_CREAT), "w") as file:
+            os.fchmod(file.fileno(), 0o644)
+            file.write(text)
+            file.truncate()
 
 
 def give_to_jobs(folder: Path) -> None:
@@ -201,6 +211,8 @@ class Command(ExitStack):
         for path, content in _small_files(launch, name).items():
             how = "--ro-bind-data" if path.startswith("/proc/") else "--file"
             options += ["--perms", "644", how, self._pass(content), path]
+        for path in machine.memory_files(0):
+            options += ["--ro-bind", f"{scratch}/{Path(path).name}", path]
         for path, content in plan.programs.items():
             options += ["--perms", "755", "--file", self._pass(content), path]
         for other in sorted(
@@ -327,7 +339,7 @@ def _shown(launch: Launch) -> dict[str, Path]:
 
 def system_paths(launch: Launch) -> list[str]:
     """What a sandbox has in the system's folders, apart from an image's files."""
-    return [*_small_files(launch, ""), *(() if launch.container else _host_paths())]
+    return [*_small_files(launch, ""), *machine.memory_files(0), *(() if launch.container else _host_paths())]
 
 
 def _host_paths() -> list[str]:

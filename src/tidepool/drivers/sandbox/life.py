@@ -18,7 +18,7 @@ from tidepool.drivers.sandbox.guards import usage
 from tidepool.drivers.sandbox.guards.watch import Watch, memory_for_cgroup
 from tidepool.drivers.sandbox.run import Run
 from tidepool.model.job import Cause, Outcome
-from tidepool.model.spec import CHECKPOINT_EXIT_CODE
+from tidepool.model.spec import CHECKPOINT_EXIT_CODE, Resources
 from tidepool.tasks import uninterrupted
 
 OWN_END_SECONDS = 1.0  # for a run that was signalled, as only its own end tells a shutdown from a kill
@@ -89,6 +89,12 @@ class Life(ABC, Generic[R]):
         use.own_pids = lambda: run.own_pids() if (run := self._run) else []
         use.measure = lambda: usage.memory_taken(self._bwrap, self._launch, use.pids())
         use.note_peaks = self._note_peaks
+        use.on_resize.append(self._show_size)
+        self._show_size(self._launch.limits)  # it may have changed meanwhile
+
+    def _show_size(self, _: Resources) -> None:
+        with suppress(OSError):  # it has ended, or its disk has failed, which the guard finds
+            bubblewrap.show_memory(self._launch)
 
     def _note_peaks(self) -> None:
         pids = self._launch.use.pids()

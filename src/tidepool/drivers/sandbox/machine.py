@@ -64,22 +64,27 @@ def environment(limits: Resources, own: dict[str, str]) -> dict[str, str]:
     return defaults | own | fixed
 
 
-def files(limits: Resources) -> dict[str, str]:
-    """By the path at which a job sees each."""
-    kilobytes = limits.memory >> 10
-    sizes = dict.fromkeys(("MemTotal", "MemFree", "MemAvailable"), kilobytes)
+def memory_files(memory: int) -> dict[str, str]:
+    """Those that an edit changes under a running job."""
+    sizes = dict.fromkeys(("MemTotal", "MemFree", "MemAvailable"), memory >> 10)
     names = re.findall(r"^(\S+): +\d+ kB$", Path("/proc/meminfo").read_text(), re.MULTILINE)
+    return {
+        "/proc/meminfo": "".join(f"{name + ':':15} {sizes.get(name, 0):8} kB\n" for name in names),
+        "/sys/fs/cgroup/memory.max": f"{memory}\n",
+    }
+
+
+def files(limits: Resources) -> dict[str, str]:
+    """The rest, by the path at which a job sees each."""
     possible = f"0-{max(os.sysconf('SC_NPROCESSORS_CONF'), limits.cores) - 1}\n"  # any may run the job
     return {
         "/proc/cpuinfo": _cpuinfo(limits.cores),
-        "/proc/meminfo": "".join(f"{name + ':':15} {sizes.get(name, 0):8} kB\n" for name in names),
         "/proc/stat": _stat(limits.cores),
         f"{CPUS}/online": f"0-{limits.cores - 1}\n",
         f"{CPUS}/present": f"0-{limits.cores - 1}\n",
         f"{CPUS}/possible": possible,
         **{f"{LOOPBACK}/{name}": f"{text}\n" for name, text in _OF_THE_LOOPBACK.items()},
         "/sys/fs/cgroup/cpu.max": f"{limits.cores * 100_000} 100000\n",
-        "/sys/fs/cgroup/memory.max": f"{limits.memory}\n",
     }
 
 

@@ -4,7 +4,6 @@ That release put their lines back. Here they are copied out of the job's sight, 
 each log still begins with its copy. See journal/bugs/2555-old-log-is-read-before-it-is-refilled.md.
 """
 
-import dataclasses
 import os
 import re
 import shutil
@@ -38,7 +37,7 @@ class _Log(NamedTuple):
     copy: str  # its name in FOLDER, unless that ends with HEAD
 
 
-def adopt(launch: Launch) -> Launch:
+def adopt(launch: Launch) -> None:
     """Before each instance. It blocks. A job with such a list gets a `tee` that continues its logs."""
     logs, folder = OldLogs(launch.directory), launch.directory / "tmp" / TEE_FOLDER
     is_of_files = (launch.checkpoint or launch.spec.resume) and os.listdir(launch.directory) == ["work"]
@@ -49,10 +48,9 @@ def adopt(launch: Launch) -> Launch:
         lines = (f"{log.kind or 'cut'} {WORK}/{log.path}\n" for log in logs.listed())
         (folder / ".list").write_bytes(os.fsencode("".join(lines)))
         lay_links(launch.spec.software_links, folder.parent, TMP)
-    if not os.path.lexists(launch.directory / FOLDER):
-        return launch
-    path = f"{TMP}/{TEE_FOLDER}:{bubblewrap.environment(launch)['PATH']}"
-    return dataclasses.replace(launch, spec=replace(launch.spec, env={"PATH": path} | launch.spec.env))
+    if os.path.lexists(launch.directory / FOLDER):  # in place, or no new limit would reach its sandbox
+        path = f"{TMP}/{TEE_FOLDER}:{bubblewrap.environment(launch)['PATH']}"
+        launch.spec = replace(launch.spec, env={"PATH": path} | launch.spec.env)
 
 
 class OldLogs:

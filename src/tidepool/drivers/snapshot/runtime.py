@@ -87,7 +87,7 @@ class SnapshotRuntime(BaseRuntime):
         """Any restore is over when this returns. Cancelling it ends the restore, and leaves nothing."""
         if has_been_upgraded():  # the job was sent here for the release that the host offered
             raise TidepoolError(Code.UNFIT_MACHINE, "The host's OS release has just changed.")
-        launch = await asyncio.to_thread(old_logs.adopt, launch)
+        await asyncio.to_thread(old_logs.adopt, launch)
         kind = WatchedSandbox if launch.spec.unsent else SnapshotSandbox
         sandbox = kind(bubblewrap.program(), launch, this_platform())
         try:

@@ -11,7 +11,7 @@ beside the memory and the disk, and passes on all the output so far. Its directo
     devices   QEMU's own state at the latest safe point
     status, console   what the guest has said
     results/  made whole at the end, when the files that are no longer needed go
-    ending    how it ended
+    ending    how it ended, and `used`, how much disk it had if that was too much
 
 Whatever the guest wrote is parsed here and not in the agent, because here it is still in the sandbox.
 """
@@ -42,6 +42,7 @@ PUNCH_HOLE = 3  # FALLOC_FL_KEEP_SIZE | FALLOC_FL_PUNCH_HOLE
 IN_CREATE = 0x100
 MIB = 1 << 20
 LOG = Path("/tmp/qemu.log")
+NEW_LIMIT = Path("/run/tidepool/disk-limit")  # from the agent, after an edit
 PAUSES = Path("/tmp/pauses")  # a line for each: seconds until the guest ran again, and bytes in use
 
 Ending = tuple[str, "int | None", str]  # a cause, an exit code and a detail
@@ -323,6 +324,10 @@ def bytes_in(file: str) -> int:
     return os.stat(file).st_blocks * 512
 
 
+def edited(limit: int) -> int:
+    return int(NEW_LIMIT.read_text()) if NEW_LIMIT.exists() else limit
+
+
 def check_disk(limit: int, news: "dict[str, list[Any]]") -> "Ending | None":
     """By the guest's count, as the drive's blocks include those of files that were deleted a moment ago.
 
@@ -334,6 +339,7 @@ def check_disk(limit: int, news: "dict[str, list[Any]]") -> "Ending | None":
         detail = f"it needed more room than its drive of {size // MIB} MB, which cannot grow"
         return "disk_limit", None, f"{detail}. Submit it again with more `disk`"
     if used > limit:
+        Path("used").write_text(str(used))
         return "disk_limit", None, f"used {used // MIB} MB of disk, over its limit of {limit // MIB} MB"
     return None
 
@@ -361,7 +367,7 @@ def watch(qemu: Qemu, streams: "list[Stream]", disk_limit: "int | None") -> "End
             stream.pass_on(qemu)
             stream.free_passed()
         news = guests_news()
-        if disk_limit is not None and (ending := check_disk(disk_limit, news)):
+        if disk_limit is not None and (ending := check_disk(edited(disk_limit), news)):
             return ending  # before the guest's own, which a refused write may have caused
         if ending := guests_ending(news):
             qemu.ask("stop")  # which also delivers the output that the guest has handed over

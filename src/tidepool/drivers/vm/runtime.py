@@ -8,6 +8,7 @@ import stat
 import tempfile
 from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import asynccontextmanager
+from functools import partial
 from pathlib import Path
 
 from tidepool.checkpoint.tree import is_there
@@ -15,7 +16,7 @@ from tidepool.drivers.exit.runtime import ProcessRuntime
 from tidepool.drivers.interface import Launch, Sandbox
 from tidepool.drivers.sandbox.runtime import BaseRuntime
 from tidepool.drivers.vm import qemu, self_test
-from tidepool.drivers.vm.sandbox import MIB, VmSandbox, monitors_launch
+from tidepool.drivers.vm.sandbox import MIB, VmSandbox, monitors_launch, resize
 from tidepool.model.flavours import Flavour
 from tidepool.model.job import Cause, Outcome
 from tidepool.model.spec import JobSpec
@@ -76,12 +77,14 @@ class VmRuntime(BaseRuntime):
 
     async def _start(self, launch: Launch, salvage: bool) -> Sandbox:
         monitor = await asyncio.to_thread(monitors_launch, launch, salvage)
+        launch.use.on_resize.append(partial(resize, launch, monitor))
         return VmSandbox(
             await self._processes.start(monitor),
             launch.directory,
             launch.on_last_work,
             launch.spec.success_codes,
             launch.on_waiting,
+            launch.use,
         )
 
     async def _salvage(self, launch: Launch) -> None:

@@ -10,7 +10,7 @@ from pathlib import Path
 
 import msgspec
 
-from tidepool.drivers.interface import Awaited, Launch, OutputPositions, SafePoint, Sandbox
+from tidepool.drivers.interface import Awaited, Launch, OutputPositions, SafePoint, Sandbox, Use
 from tidepool.drivers.sandbox import bubblewrap, own_files
 from tidepool.drivers.sandbox.emptied_logs import patterns_of
 from tidepool.drivers.sandbox.life import naming_the_killed
@@ -26,6 +26,7 @@ MIB = 1 << 20
 DRIVE_TIMES_LIMIT = 10
 SMALLEST_DRIVE_BYTES = 4 << 30
 MAX_ENDING_BYTES = 4096
+LIMIT_FILE = "disk-limit"  # in the control folder, where monitor.py looks for it
 LOOK_SECONDS, LONGEST_END_SECONDS = 1.0, 1800.0
 _MONITORS_CAUSES = {Cause.EXITED, Cause.KILLED, Cause.CANNOT_START, Cause.DISK_LIMIT, Cause.HOST_FAULT}
 
@@ -40,7 +41,9 @@ class VmSandbox:
         on_last_work: Callable[[], object] = int,
         success_codes: tuple[int, ...] = (),
         on_waiting: Callable[[Awaited], object] = bool,
+        use: Use | None = None,
     ) -> None:
+        self._use = use or Use()
         self._success_codes = success_codes
         self._on_waiting = on_waiting
         self._monitor = monitor
@@ -58,11 +61,18 @@ class VmSandbox:
                 tell()
             if (news := await asyncio.to_thread(_awaited, self._directory)) and news != awaited:
                 self._on_waiting(awaited := news)
+            await self._note_disk()
+
+    async def _note_disk(self) -> None:
+        news = await asyncio.to_thread(_latest_news, self._directory)
+        told = map(int, re.findall(rb'\["disk", (\d{1,18}),', news))
+        self._use.guests_peak_disk = max([self._use.guests_peak_disk, *told])
 
     async def next_event(self) -> SafePoint | Outcome:
         event = await self._monitor.next_event()
         if isinstance(event, Outcome):
             self._following.cancel()
+            await self._note_disk()
         if isinstance(event, SafePoint) or event.cause not in (Cause.EXITED, Cause.CANNOT_START):
             return event
         if event == Outcome(Cause.EXITED, 0) and (ending := _read_ending(self._directory)):
@@ -73,7 +83,9 @@ class VmSandbox:
         self._monitor.set_due(due)
 
     async def freeze(self) -> OutputPositions | None:
-        return await self._monitor.freeze()
+        positions = await self._monitor.freeze()
+        await self._note_disk()
+        return positions
 
     async def stayed_frozen(self) -> bool:
         return await self._monitor.stayed_frozen()
@@ -122,8 +134,7 @@ def monitors_launch(launch: Launch, salvage: bool = False, command: list[str] | 
         spec=JobSpec(
             (bubblewrap.PYTHON, "-S", *monitor), env={"PATH": bubblewrap.SYSTEM_PATH}, checkpoint=EXIT
         ),
-        # The monitor holds the guest to the job's limits. The parcel and the memory come on top of them.
-        limits=Resources(memory + QEMU_MEMORY_BYTES, 2 * limits.disk + memory, limits.cores),
+        limits=_with_monitor(limits, memory),
         data={str(number): launch.data[name] for number, name in enumerate(names)},
         control_files=control,
         makes_offers=True,
@@ -131,6 +142,21 @@ def monitors_launch(launch: Launch, salvage: bool = False, command: list[str] | 
         on_last_work=int,
         on_waiting=bool,
     )
+
+
+def _with_monitor(limits: Resources, memory: int) -> Resources:
+    """The monitor holds the guest to the job's limits. The parcel and the memory come on top of them."""
+    return Resources(memory + QEMU_MEMORY_BYTES, 2 * limits.disk + memory, limits.cores)
+
+
+def resize(launch: Launch, monitor: Launch, limits: Resources) -> None:
+    """If the monitor does not hear of it in time, the ledger still judges by the new limit."""
+    launch.limits, monitor.limits = limits, _with_monitor(limits, launch.spec.memory)
+    monitor.control_files[LIMIT_FILE] = content = b"%d" % limits.disk
+    with suppress(OSError):
+        (new := bubblewrap.due_path(monitor).with_name(f"{LIMIT_FILE}.new")).write_bytes(content)
+        new.chmod(0o644)
+        new.replace(new.with_name(LIMIT_FILE))
 
 
 def _guests_environment(launch: Launch) -> dict[str, str]:
@@ -172,17 +198,22 @@ def _latest_news(directory: Path) -> bytes:
     return b""
 
 
-def _read_ending(directory: Path) -> Outcome | None:
+def _read(path: Path) -> bytes:
     """A guest that has taken QEMU over could have left anything under this name."""
-    with suppress(OSError, msgspec.DecodeError, UnicodeDecodeError):
-        descriptor = os.open(directory / "ending", os.O_RDONLY | os.O_NOFOLLOW | os.O_NONBLOCK)
-        try:
-            text = os.read(descriptor, MAX_ENDING_BYTES)
-        finally:
-            os.close(descriptor)
-        cause, code, detail = msgspec.json.decode(text, type=tuple[str, int | None, str])
+    with suppress(OSError), open(os.open(path, os.O_RDONLY | os.O_NOFOLLOW | os.O_NONBLOCK), "rb") as file:
+        return file.read(MAX_ENDING_BYTES) or b""
+    return b""
+
+
+def _read_ending(directory: Path) -> Outcome | None:
+    with suppress(msgspec.DecodeError, UnicodeDecodeError):
+        cause, code, detail = msgspec.json.decode(
+            _read(directory / "ending"), type=tuple[str, int | None, str]
+        )
         if cause == "left_running" and code is not None and code in range(256):
             return Outcome.of_leftovers(code, detail)
         if cause in _MONITORS_CAUSES and (cause != Cause.EXITED or code in range(256)):
-            return Outcome(Cause(cause), code if code in range(256) else None, detail)
+            used = _read(directory / "used")[:18] if cause == Cause.DISK_LIMIT else b""
+            shown = code if code in range(256) else None
+            return Outcome(Cause(cause), shown, detail, used=int(used) if used.isdigit() else 0)
     return None

@@ -39,3 +39,5 @@ class Limits:
         place.memory_room = place.memory_room and memory_room
         if launch := self._launch:
             launch.limits, launch.memory_room = needs, place.memory_room
+        for follow in place.use.on_resize:
+            follow(needs)

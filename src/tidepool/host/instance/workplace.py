@@ -121,7 +121,8 @@ class Workplace:
     def used(self) -> ResourceUse:
         """A VM's memory and drive are files here, which say nothing of what its guest uses."""
         cpu = (self.order.record.use or ResourceUse()).cpu_seconds + self.use.cpu_seconds
-        peaks = (0, 0) if self.traits.has_guest else (self.use.peak_memory, self.use.peak_disk)
+        own = self.use.peak_memory, self.use.peak_disk
+        peaks = (0, self.use.guests_peak_disk) if self.traits.has_guest else own
         return ResourceUse(*peaks, round(cpu, 2), round(self.use.saving_seconds, 3))
 
     def launch(self, epoch: int) -> Launch:
