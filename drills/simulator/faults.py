@@ -16,6 +16,7 @@ from drills.simulator.servers import Servers
 from drills.simulator.transfers import Transfers
 from drills.simulator.wires import Wires, address_of
 from drills.trace import Outage, Outages
+from tidepool.host.core import events
 from tidepool.host.core.events import Going
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.host_messages import BUSY_BEAT_SECONDS, IDLE_BEAT_SECONDS, SILENCE_SECONDS
@@ -248,6 +249,7 @@ class Faults:
         hello = replace(core.hello(1, 0, None, now), own_address=name)
         campus, host = self._servers.stir(desktop.campus, name)
         campus.host_joined(host, hello, name, now)
+        desktop.handle(events.Welcomed(can_save=True, is_erased=host.lab.is_erased))
         if name in self._wires.closed:
             campus.host_probed(host, None, now)
 

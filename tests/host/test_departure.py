@@ -28,6 +28,7 @@ def parked(why):
     host = leaving(why)
     host.step(events.SafePoint)
     host.tell(events.Parked("7", Parked(FIRST, 31.0), events.Copy(FIRST, 1, 1)))
+    host.captured(FIRST)
     return host
 
 
@@ -68,10 +69,10 @@ def test_an_erased_hosts_job_works_on_while_it_is_told_to_unless_the_owner_comes
 @pytest.mark.parametrize("why", Going)
 @pytest.mark.parametrize(("savable", "wait"), [(inf, 600), (43, 63), (10, 30)])
 def test_it_waits_while_one_more_of_many_jobs_is_saved_every_second(why, savable, wait):
-    departure, waiting = Departure(why, 0, 0.0), leaving(why).core._capacity.instances.values()
+    departure, waiting = Departure(why, 0, 0.0), leaving(why).core._shares.values()
     for now in count():
         departure.step(str(min(now, savable)), events.Parked, now)
-        if departure.is_over(waiting, now, is_heard=True, has_drafts=False, is_writing=False):
+        if departure.is_over(waiting, now, is_heard=True):
             break
     assert now == wait
 

@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from tests.host.test_host_core import FIRST, SECOND, SUCCESS, Script, saved
 from tidepool.host.core import events
-from tidepool.model.job import Cause, Outcome
+from tidepool.model.job import Cause, JobState, Outcome
 from tidepool.model.reasons import Reason
 from tidepool.model.spec import EXIT, GIB, JobSpec, Resources
 
@@ -73,7 +73,9 @@ def test_every_wait_for_the_last_save_ends():
         host.step(events.SafePoint)
         host.captured(FIRST)
         host.news(reason_code=code)
-        assert (host.wait(seconds - 1), host.wait(1)) == ("", "Remove")
+        assert (host.wait(seconds - 1), host.instance.ending) == ("", None)
+        assert (host.wait(1), host.instance.ending.outcome.cause) == ("", Cause.MEMORY_LIMIT)
+        assert "Remove" in host.news(state=JobState.HELD, runner=None)
 
 
 def test_one_that_would_overrun_its_host_or_cannot_be_saved_ends_at_once():
@@ -83,11 +85,11 @@ def test_one_that_would_overrun_its_host_or_cannot_be_saved_ends_at_once():
     assert passes(running("trial"), GIB) == "Remove"
 
 
-@pytest.mark.parametrize(("most", "work"), [(None, "Remove"), (8 * GIB, "UploadEnd")])
+@pytest.mark.parametrize(("most", "work"), [(None, "Capture"), (8 * GIB, "UploadEnd")])
 def test_an_end_that_comes_first_counts_only_within_its_limits(most, work):
     host = running(max_memory=most)
     passes(host, 2100 * MIB)
-    assert host.step(events.Stopped, SUCCESS) == work
+    assert host.step(events.Stopped, SUCCESS) + host.wait(1) == work
 
 
 def test_an_edit_is_followed_in_place_or_by_a_move_after_a_save():

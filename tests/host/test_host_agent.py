@@ -18,6 +18,7 @@ from tidepool.drivers.exit.runtime import ProcessRuntime
 from tidepool.files.bundle import read_manifest
 from tidepool.files.results import pack_results
 from tidepool.host import server
+from tidepool.host.core import departure
 from tidepool.host.inputs.cache import Inputs
 from tidepool.host.lending import owner
 from tidepool.host.peers import meetings
@@ -173,9 +174,10 @@ class Pool:
 
 
 @pytest.fixture
-async def pool(tmp_path):
+async def pool(tmp_path, monkeypatch):
     async with AsyncExitStack() as stack:
         yield Pool(tmp_path, stack)
+        monkeypatch.setattr(departure, "LONGEST_LEAVING_SECONDS", 0.0)  # no controller will save what is left
 
 
 def transfer_order(name, checkpoint, *rest, **more):

@@ -78,12 +78,17 @@ def test_hosts_come_back_from_a_reboot_with_their_disks():
 
 
 def test_a_job_whose_copies_were_all_erased_starts_over_and_only_the_servers_does_not():
-    scenario = under(Fault(400.0, Action.SHUT_DOWN, "hosts", 180.0), erased=LABS)
+    scenario = under(Fault(400.0, Action.POWER_OFF, "hosts", 180.0), erased=LABS)
     (accounts, ours), (_, servers) = (simulate(scenario, each) for each in (Tuning(), PLANS["server_deltas"]))
     assert ours["started_over"] == {"with_a_save": 8, "in_all": 8} and ours["jobs"] == 8
     assert all(150 < job.kept < 320 for job in accounts.jobs)
     assert ours["lost_percent"] == pytest.approx(sum(ours["lost_percent_by_part"].values()), abs=3)
     assert servers["started_over"]["in_all"] == 0
+
+
+def test_when_every_lab_is_erased_hosts_keep_their_jobs_until_the_idle_ones_are_back():
+    accounts, _ = simulate(under(Fault(400.0, Action.SHUT_DOWN, "hosts", 180.0), erased=LABS), Tuning())
+    assert [round(each.redone_seconds) for each in accounts.restores] == [0] * 8
 
 
 def test_a_campus_that_is_cut_off_saves_nothing_until_it_is_back():

@@ -102,6 +102,9 @@ def test_a_job_is_parked_with_no_server_in_reach_and_outranks_a_trial_from_its_o
     pool.run(5)
     runner = reboot_all(pool, job, 175.0)
     pool.run(10)
+    for machine in pool.machines.values():  # or the trial would be from that, and soon be further ahead
+        machine.disk.written.pop((job, pool.oracle.records[job].draft), None)
+        machine.disk.sync()
     pool.heal()
     pool.until(lambda: len(pool.starts(job)) == 2, 170)
     assert (repeated(pool, job), pool.runner(job)) == (0, runner)
@@ -185,7 +188,7 @@ def seeing_signals():
     return Pool(desktops, (CampusPlan("north", daily_writes=100 * MIB),), imitates_snapshots=True)
 
 
-@pytest.mark.parametrize("seconds", [-0.1, -0.005, 0.0, 0.5, 1.005, 1.05])
+@pytest.mark.parametrize("seconds", [-0.1, -0.005, 0.0, 0.5, 1.005, 1.0105, 1.05])
 def test_a_reclaim_at_any_moment_of_a_reboot_of_all_repeats_nothing(seconds):
     job = with_an_old_save(pool := seeing_signals())
     runner = pool.runner(job)
@@ -194,7 +197,7 @@ def test_a_reclaim_at_any_moment_of_a_reboot_of_all_repeats_nothing(seconds):
     pool.run(1)
     reboot_all(pool, job)
     assert repeated(pool, job, 600) == 0
-    assert pool.reached["a reclaim found a job stopped for its last capture"] or seconds != 1.05
+    assert pool.reached["a reclaim found a job stopped for its last capture"] or seconds != 1.0105
 
 
 def test_a_job_that_ends_as_everything_reboots_does_not_run_again():
@@ -204,7 +207,7 @@ def test_a_job_that_ends_as_everything_reboots_does_not_run_again():
     runner.agent.workers[pool.starts(job)[0].ticket]._exit(Outcome(Cause.EXITED, 0))
     pool.run(10)
     pool.heal()
-    pool.until_state(job, "succeeded", 400)
+    pool.until(lambda: pool.oracle.records[job].state == "succeeded", 400)
     assert pool.oracle.output(pool.oracle.records[job]) == pool.starts(job)[0].lines
 
 

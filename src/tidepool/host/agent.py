@@ -21,6 +21,7 @@ from tidepool.host.core import HostCore, effects, events
 from tidepool.host.inputs.cache import Inputs
 from tidepool.host.inputs.shared_inputs import SharedInputs
 from tidepool.host.inspection.inspector import Inspector
+from tidepool.host.instance.uploads import Uploads
 from tidepool.host.instance.worker import Worker
 from tidepool.host.instance.workplace import Services, Workplace
 from tidepool.host.lending.status import Status
@@ -131,6 +132,7 @@ class Agent:
         self._workers: dict[Ticket, Worker] = {}
         self._stocking: WeakValueDictionary[JobId, asyncio.Task[None]] = WeakValueDictionary()
         self._handing_in: WeakValueDictionary[JobId, asyncio.Task[None]] = WeakValueDictionary()
+        self._uploads: WeakValueDictionary[JobId, Uploads] = WeakValueDictionary()
         self._tasks: set[asyncio.Task[None]] = set()
         self._alarm: asyncio.Task[None] | None = None
         self._alarm_at = inf
@@ -202,6 +204,8 @@ class Agent:
         elif isinstance(order, SetResultRate):
             for worker in self._workers_of(order.job):
                 worker.place.uploads.set_rate(order.rate)
+            if uploads := self._uploads.get(order.job):
+                uploads.set_rate(order.rate)
         elif isinstance(order, Prepare) and order.stock_seconds:
             self._stocking[order.job] = self.spawn(self._stock(order))
         elif isinstance(order, Abort) and order.id == STOCKING:
@@ -270,7 +274,7 @@ class Agent:
         log.info("Stopping%s", "" if going is events.Going.STOP else f" for a {going}")
         self.tell(events.Leaving(going))
         asked_at = -inf
-        while not (self._over or self._core.may_leave(self._now(), is_heard=self.link.is_connected)):
+        while not (self._over or self._core.may_leave(self._now(), is_heard=self.link.may_be_heard)):
             if self._now() >= asked_at + 1.0:
                 asked_at = self._now()
                 ask_systemd_for_time(CLEAN_UP_SECONDS)
@@ -318,11 +322,11 @@ class Agent:
             case effects.DropCopy():
                 self.adapter.drop(effect.job, effect.checkpoint)
             case effects.PersistCopy():
-                self.spawn(self.adapter.persist(effect.job, effect.checkpoint))
+                self.spawn(self._persist(effect))
             case effects.Unpark():
                 if handing_in := self._handing_in.pop(effect.job, None):
                     handing_in.cancel()
-                self.spawn(in_thread(self._parking.forget, effect.job))
+                self.spawn(in_thread(self._parking.forget, effect.job, effect.checkpoint))
             case effects.VerifyCopy():
                 self.spawn(self.adapter.verify(effect.job, effect.checkpoint))
             case _:
@@ -384,7 +388,17 @@ class Agent:
 
     async def _hand_in(self, job: JobId, note: Note) -> None:
         with self._mishaps.containing(job, "uploading its output"):
-            self.tell(await self._parking.hand_in(job, note, self._vault))
+            self.tell(await self._parking.hand_in(job, note, self._vault, self._uploads_of(job)))
+
+    def _uploads_of(self, job: JobId) -> Uploads:
+        """Of its copies' output."""
+        fresh = Uploads(lambda size: self.tell(events.HandingIn(job, size)), self.link.is_alone)
+        return self._uploads.setdefault(job, fresh)
+
+    async def _persist(self, order: effects.PersistCopy) -> None:
+        if order.parked:
+            await in_thread(self._parking.note, order.job, order.parked)
+        await self.adapter.persist(order.job, order.checkpoint)
 
     async def _stock(self, order: Prepare) -> None:
         arrived = False

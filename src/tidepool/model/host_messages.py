@@ -124,6 +124,7 @@ class Holding(Message, frozen=True):
     parked: Parked | None = None
     is_checking: bool = False  # it has more copies from an earlier run, which it has yet to verify
     ahead: Ahead | None = None  # the latest that it was told, until the ledger's record has caught up
+    uploading: int = 0  # bytes of its copies' output that want a `SetResultRate`
 
 
 class Vitals(Message, frozen=True):

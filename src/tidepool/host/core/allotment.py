@@ -15,6 +15,7 @@ class Allotment:
         self.needs = order.record.needs
         self.grown = NOTHING  # those of `needs` that the host has raised, until the record has them
         self.has_directory = True
+        self.is_vacated = False  # its directory will grow no more, so its last capture may have the rest
         self.memory_room = 0  # if the directory is in memory, the most that it and the job may take
         self.unused_memory = unused_memory(order.record, order.spec) if order.may_share else 0
         self.is_guest = False  # it came when its memory was promised to others, and leaves if they need it
@@ -51,6 +52,7 @@ class Allotment:
     def unused_disk(self) -> int:
         """What copies may have of its `disk`. The steady part of a directory in memory seldom overflows."""
         spared = max(self.steady_bytes if self.memory_room else 0, self.shared_disk + self.borrowed_disk)
+        spared = self.needs.disk if self.is_vacated else spared
         return max(min(spared, self.needs.disk - self.used_disk), 0)
 
     @property

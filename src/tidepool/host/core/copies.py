@@ -9,7 +9,7 @@ from math import inf
 
 from tidepool.host.core.effects import CancelTransfer, DropCopy, Effect, PersistCopy, VerifyCopy
 from tidepool.host.core.events import Copy
-from tidepool.model.host_messages import Transfer
+from tidepool.model.host_messages import Parked, Transfer
 from tidepool.model.ids import HostName, JobId
 from tidepool.model.job import FINAL_STATES, Checkpoint, JobRecord
 
@@ -47,7 +47,7 @@ class Copies:
         """One that is still arriving is passed on as it comes."""
         return checkpoint in self.kept or any(each.checkpoint == checkpoint for each in self._arrivals())
 
-    def persist(self, checkpoint: Checkpoint, may_write: bool) -> bool:
+    def persist(self, checkpoint: Checkpoint, may_write: bool, parked: Parked | None = None) -> bool:
         """False if there is nothing to wait for."""
         if checkpoint not in self.kept or self.is_on_disk(checkpoint):
             return False
@@ -55,7 +55,7 @@ class Copies:
             return True
         if may_write:
             self._persisting.add(checkpoint)
-            self._effects.append(PersistCopy(self._job, checkpoint))
+            self._effects.append(PersistCopy(self._job, checkpoint, parked))
         else:
             self.drop(checkpoint)
         return may_write
@@ -64,9 +64,9 @@ class Copies:
     def is_persisting(self) -> bool:
         return bool(self._persisting)
 
-    def persisted(self, checkpoint: Checkpoint, succeeded: bool) -> None:
+    def persisted(self, checkpoint: Checkpoint, succeeded: bool, may_stay: bool) -> None:
         self._persisting.discard(checkpoint)
-        if not succeeded and checkpoint in self.kept and not self.is_on_disk(checkpoint):
+        if not (succeeded or may_stay) and checkpoint in self.kept and not self.is_on_disk(checkpoint):
             self.drop(checkpoint)
 
     def add(self, copy: Copy, now: float) -> None:

@@ -1,6 +1,6 @@
 """How long a stopping agent stays, and when it expects to be back.
 
-It stays while it writes its jobs to its own disk, and while its controller is saving them elsewhere.
+It stays while it has work that nobody else has, and that its own disk will not bring back (rule 19).
 """
 
 from collections.abc import Iterable
@@ -8,27 +8,37 @@ from math import inf
 
 from tidepool.host.core.events import Going
 from tidepool.host.core.instance import Instance
+from tidepool.host.core.share import Share
 from tidepool.model.host_messages import Stay
 from tidepool.model.ids import JobId
 
 LEAVING_SECONDS = 20.0  # for which it waits for a job's next step
 LONGEST_LEAVING_SECONDS = 600.0
 LONGEST_STAY_SECONDS = 1200.0  # in an erased lab. systemd forces a reboot after half an hour.
-ANSWER_SECONDS = 1.0  # for its controller to ask something of it
 
 _AWAY_SECONDS = {Going.RESTART: 15.0, Going.REBOOT: 180.0}
 VERIFY_RATE = 200e6  # bytes a second, of the copies that a starting agent reads
 
 
 class Departure:
-    def __init__(self, going: Going, stored: int, now: float) -> None:
-        """`stored` is what its jobs will take of its disk."""
+    def __init__(self, going: Going, stored: int, now: float, *, is_erased: bool = False) -> None:
+        """`stored` is what its jobs will take of its disk. `is_erased`: by each boot."""
         self.going = going
         self.back_in = _AWAY_SECONDS[going] + stored / VERIFY_RATE if going in _AWAY_SECONDS else 0.0
         self._began = self._stepped_at = now
         self._steps: set[tuple[JobId, type]] = set()
         self._asked_until = -inf
-        self._longest = LONGEST_LEAVING_SECONDS
+        self.keeps_disk = not (is_erased and going is Going.REBOOT)
+
+    @property
+    def resumes_here(self) -> bool:
+        """Whether the pool will wait for what is on its disk."""
+        return self.back_in > 0 and self.keeps_disk
+
+    @property
+    def works_until(self) -> float:
+        """With no disk to go to, jobs work on until a controller says that another host can take them."""
+        return -inf if self.keeps_disk else self._began + LONGEST_LEAVING_SECONDS
 
     def step(self, job: JobId, kind: type, now: float) -> None:
         """Saves hold each other up, so each begins the wait anew. A step that is repeated does not."""
@@ -38,24 +48,33 @@ class Departure:
 
     def stay(self, order: Stay, now: float) -> None:
         self._asked_until = max(self._asked_until, now + order.seconds)
-        if order.is_erased:
-            self._longest = LONGEST_STAY_SECONDS
+        self.keeps_disk = not order.is_erased
 
-    def is_over(
-        self, instances: Iterable[Instance], now: float, *, is_heard: bool, has_drafts: bool, is_writing: bool
-    ) -> bool:
-        """`is_heard`: by a controller. The other two are about the drafts that it keeps for other hosts."""
-        if now >= self._began + self._longest:
+    def gives_up_at(self, instance: Instance) -> float:
+        """On a job that offers no capture."""
+        return max(max(self._stepped_at, instance.works_until) + LEAVING_SECONDS, self._asked_until)
+
+    def is_over(self, shares: Iterable[Share], now: float, *, is_heard: bool) -> bool:
+        """`is_heard`: by a controller."""
+        longest = LONGEST_LEAVING_SECONDS if self.keeps_disk else LONGEST_STAY_SECONDS
+        return now >= self._began + longest or not any(self._awaits(each, now, is_heard) for each in shares)
+
+    def _awaits(self, share: Share, now: float, is_heard: bool) -> bool:
+        instance, copies = share.instance, share.copies
+        if copies.is_persisting or share.has_only_work(counts_disk=self.keeps_disk):
             return True
-        if is_writing or (is_heard and has_drafts and now < self._began + ANSWER_SECONDS):
-            return False
-        return not any(self._awaits(each, now, is_heard) for each in instances)
-
-    def _awaits(self, instance: Instance, now: float, is_heard: bool) -> bool:
-        has_time = now < self._stepped_at + LEAVING_SECONDS
-        if not instance.allotment.has_directory:
-            return False
-        if instance.is_parking:
-            return has_time or instance.save.is_capturing
-        is_safe = self.back_in > 0 and instance.is_parked
-        return now < self._asked_until or (is_heard and has_time and not is_safe)
+        if instance and instance.awaits_capture and now < self.gives_up_at(instance):
+            return True
+        if any(not (self.resumes_here and copies.is_on_disk(each)) for each in share.unsaved_on_their_way):
+            return True
+        has_directory = instance is not None and instance.allotment.has_directory
+        if now < self._asked_until and (has_directory or share.has_lost_jobs_work):
+            return True
+        # Otherwise the controller is given a while to ask for what is here.
+        if instance and instance.is_being_captured and is_heard and not self.resumes_here:
+            return True  # it is parked, and cannot be sent before its output
+        if instance and has_directory:
+            is_safe = self.resumes_here and share.parked is not None and not instance.end.outcome
+        else:
+            is_safe = self.resumes_here or not share.has_lost_jobs_work
+        return is_heard and now < self._stepped_at + LEAVING_SECONDS and not is_safe

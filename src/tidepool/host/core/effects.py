@@ -7,7 +7,7 @@ from typing import TypeAlias
 
 from msgspec import Struct
 
-from tidepool.model.host_messages import Holding, Prepare, Transfer, TransferFailed, Vitals
+from tidepool.model.host_messages import Holding, Parked, Prepare, Transfer, TransferFailed, Vitals
 from tidepool.model.ids import JobId, Ticket
 from tidepool.model.job import Checkpoint, Outcome, Output
 from tidepool.model.spec import Resources
@@ -137,12 +137,14 @@ class PersistCopy(Struct, frozen=True):
 
     job: JobId
     checkpoint: Checkpoint
+    parked: Parked | None = None  # if it is the host's own last capture, what the agent's next run is to say
 
 
 class Unpark(Struct, frozen=True):
     """Delete the note of the job's parked capture."""
 
     job: JobId
+    checkpoint: Checkpoint
 
 
 Report: TypeAlias = Holding | Vitals | TransferFailed  # for the controller; dropped while there is none

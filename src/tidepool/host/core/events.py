@@ -180,6 +180,13 @@ class Unparked(Struct, frozen=True):
     checkpoint: Checkpoint
 
 
+class HandingIn(Struct, frozen=True):
+    """As `Uploading`, for the output of a copy."""
+
+    job: JobId
+    size: int
+
+
 class Checking(Struct, frozen=True):
     """The store has copies of the job from an earlier run, which take so much, and `Checked` will follow."""
 
@@ -310,6 +317,7 @@ JobEvent: TypeAlias = (
     | Persisted
     | Parked
     | Unparked
+    | HandingIn
     | Checking
     | Checked
 )

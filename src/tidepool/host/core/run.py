@@ -35,6 +35,7 @@ class Run:
         self.role = Role.CANDIDATE
         self.epoch = 0
         self.is_restoring = False  # it has started, but its processes are still being made
+        self.began_at = inf
         self.started_at = inf  # moved on by each wait for the pool
         self.stood_at = inf  # since when it has waited for the pool
         self.stopped_at = inf
@@ -60,7 +61,7 @@ class Run:
     def start(self, now: float) -> None:
         assert self.epoch, self.role
         self._enter(Phase.RUNNING)
-        self.started_at = now
+        self.began_at = self.started_at = now
 
     def stand(self, now: float) -> None:
         self.stood_at = now

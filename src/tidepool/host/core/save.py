@@ -6,7 +6,7 @@
 
 - One capture is taken at a time. Numbers have no gaps, since a capture that fails gives its number back.
 - One proposal is in flight, and is repeated unchanged until it is decided (rule 10).
-- Only the capture before a deadline is taken while a proposal is in flight. It waits in `queued`.
+- Only the capture before a deadline or a stop is taken while a proposal is in flight. It waits in `queued`.
 """
 
 from enum import Enum, auto
@@ -19,6 +19,10 @@ class Step(Enum):
     IDLE = auto()
     ASKED = auto()  # the job has been told that a checkpoint is due
     CAPTURING = auto()
+
+
+def is_with_a_peer(record: JobRecord, checkpoint: Checkpoint) -> bool:
+    return checkpoint == record.draft and record.drafted_at is not None
 
 
 class Save:
@@ -36,6 +40,11 @@ class Save:
     @property
     def is_capturing(self) -> bool:
         return self.step is Step.CAPTURING
+
+    @property
+    def latest(self) -> Proposal | None:
+        """Its furthest capture, unless that is saved."""
+        return self.queued or self.proposal or self.draft
 
     def base(self, record: JobRecord) -> Checkpoint | None:
         """What the holders are sure to have for the next capture. Behind an open proposal, nobody knows."""

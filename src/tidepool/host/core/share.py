@@ -5,7 +5,7 @@ from tidepool.host.core.effects import Effect, Unpark
 from tidepool.host.core.instance import Instance
 from tidepool.model.host_messages import Ahead, Parked, Phase, TransferFailed, TransferFault
 from tidepool.model.ids import HostName, JobId
-from tidepool.model.job import CommittedSave, JobRecord
+from tidepool.model.job import Checkpoint, CommittedSave, JobRecord, JobState
 from tidepool.model.line import joined, seen_by
 
 
@@ -19,6 +19,8 @@ class Share:
         self.copies = Copies(host, job, effects)
         self.save: CommittedSave | None = None  # the latest that it has had on its disk
         self.parked: Parked | None = None
+        self.parking: Parked | None = None  # a capture that has outlasted its job, once its writing has begun
+        self.uploading = 0  # as in `Holding`
         self.must_report = False
         self.recall = ""
         self.recalled_at = sequence  # no report up to this one can be the ground for giving up a copy
@@ -38,6 +40,36 @@ class Share:
     def own_record(self) -> JobRecord | None:
         """As its instance sees it."""
         return self._line and seen_by(self._line, self.instance.run.epoch if self.instance else 0)
+
+    @property
+    def has_lost_jobs_work(self) -> bool:
+        """Whether it has a capture that a job which runs on no other host may be waiting for."""
+        line = self._line
+        if line is None or (line.trial and line.trial.host != self._host):
+            return self.parked is not None and line is None
+        has_draft = any(each in self.copies.kept for each in line.drafts)
+        return self.parked is not None or (has_draft and line.state is not JobState.RUNNING)
+
+    @property
+    def unsaved_on_their_way(self) -> list[Checkpoint]:
+        """The job's drafts and last captures that it is sending."""
+        last = self.instance.save.latest if self.instance else None
+        unsaved = [each.checkpoint for each in (last, self.parked) if each]
+        unsaved += self._line.drafts if self._line else ()
+        sent = (each.checkpoint for each in self.copies.transfers.values() if each.source.name == self._host)
+        return [each for each in sent if each in unsaved]
+
+    def has_only_work(self, *, counts_disk: bool) -> bool:
+        """Whether the job's furthest work would go with the agent."""
+        instance, record = self.instance, self.own_record
+        if not counts_disk and self.parked and self.has_lost_jobs_work:
+            return True
+        if not (instance and record) or (counts_disk and instance.is_parked):
+            return False
+        last = instance.only_here(record)
+        is_kept = last is not None and last.checkpoint in self.copies.kept
+        is_safe = last is not None and counts_disk and self.copies.is_on_disk(last.checkpoint)
+        return instance.is_being_captured or instance.has_only_end(record) or (is_kept and not is_safe)
 
     @property
     def lost_save(self) -> CommittedSave | None:
@@ -80,10 +112,17 @@ class Share:
             self.copies.drop(saved)
             self.must_report = True
 
+    def keep_drafts(self) -> None:
+        """Writes those of other hosts to the disk, since the agent's memory is about to go."""
+        own = self.instance.run.epoch if self.instance else 0
+        for checkpoint in self.copies.listed(in_memory=True):
+            if checkpoint.epoch != own and not (self.record and checkpoint == self.record.checkpoint):
+                self.copies.persist(checkpoint, may_write=True)
+
     def unpark(self) -> None:
         if self.parked:
+            self._effects.append(Unpark(self.job, self.parked.checkpoint))
             self.parked, self.must_report = None, True
-            self._effects.append(Unpark(self.job))
 
     def remove_instance(self) -> None:
         if self.instance:

@@ -52,7 +52,7 @@ def _give_back(latest_first: list[Instance], lacking: int, now: float) -> list[J
         allotment, run = each.allotment, each.run
         if lacking > 0 and allotment.has_slot and allotment.is_guest:
             lacking -= allotment.memory_bytes - allotment.unused_memory
-            if allotment.makes_way or each.last_save or each.stays_stopped or each.is_parking:
+            if allotment.makes_way or each.is_stopping:
                 continue
             allotment.makes_way = True
             if run.phase is Phase.RUNNING and not run.is_restoring:

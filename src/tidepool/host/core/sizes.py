@@ -25,19 +25,19 @@ class Sizes:
         """An edit may have changed the record's size. A job that no longer fits is saved and moves."""
         if instance.allotment.grown.within(record.needs):
             instance.allotment.grown = NOTHING
-        if instance.run.phase is Phase.RUNNING and not instance.last_save:
+        if instance.run.phase is Phase.RUNNING and not instance.is_stopping:
             wanted = larger(record.needs, instance.allotment.grown)
             instance.move.for_room(wanted != instance.allotment.needs and not self._resize(instance, wanted))
 
     def passed(self, instance: Instance, outcome: Outcome, now: float) -> None:
         """The job uses more than its limit, and still runs."""
         size, used, needs = size_passed(outcome), outcome.used, instance.allotment.needs
-        if instance.run.phase is not Phase.RUNNING or instance.stays_stopped:
+        if instance.run.phase is not Phase.RUNNING or instance.is_frozen:
             return
         if used <= getattr(needs, size):  # it was measured just before it was resized
             return
         most = getattr(ceiling(needs, instance.spec), size)
-        if used <= most and not instance.last_save:
+        if used <= most and not instance.is_stopping:
             for amount in (next_size(used, most), next_size(used, most, LEAST_STEP)):
                 if self._resize(instance, sized(needs, size, amount)):
                     instance.allotment.grown = sized(instance.allotment.grown, size, amount)

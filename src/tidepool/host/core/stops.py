@@ -1,25 +1,23 @@
-"""The ways in which a host ends a job that could run on, each with one more save first.
+"""The ways in which a host ends a job that could run on, each with one more save first (rule 19).
 
-| Way        | Cause                       | The job runs until    | The instance ends when                  |
-|------------|-----------------------------|-----------------------|-----------------------------------------|
-| `Move`     | It is better off elsewhere. | its instance ends     | a fresh capture is saved                |
-| `Leaving`  | The agent is stopping.      | a `LastSave` follows  | that does, or the agent goes            |
-| `LastSave` | It has passed a size limit. | its capture begins    | that is decided, or has taken too long  |
-| `Deadline` | It has a time limit.        | the limit             | its end has been handed in              |
-| `Reclaim`  | The host's owner is back.   | that moment           | it has been captured                    |
+| Way        | Cause                              | The job runs until | The instance ends when            |
+|------------|------------------------------------|--------------------|-----------------------------------|
+| `Move`     | It is better off elsewhere.        | its instance ends  | a fresh capture is saved          |
+| `Deadline` | It has a time limit.               | the limit          | its end has been handed in        |
+| `Stop`     | A size limit, a reclaim, or the    | its last capture   | that is safe, or the controller   |
+|            | agent's own stop                   |                    | is left to rescue it              |
 
-They may come in any order, and none undoes another. A `Reclaim` says that the job stops at once, and
-`Leaving` that its last capture goes to the host's own disk, be it of its end. Those two and a `LastSave` each
-set the time limit aside.
+Each cause makes a `Stop`. They merge field by field, so their order cannot matter, and `LastSave` follows the
+one that results. It sets a move and the time limit aside.
 """
 
 from dataclasses import dataclass
-from enum import Enum, auto
+from enum import Enum, IntEnum, auto
 from math import inf
 
 from tidepool.host.core.alarm import Alarm
 from tidepool.host.core.end import FAILURE_DOUBT_SECONDS
-from tidepool.host.core.save import Save
+from tidepool.host.core.save import Save, is_with_a_peer
 from tidepool.model.job import Cause, Checkpoint, JobRecord, Outcome
 from tidepool.model.reasons import NO_HOLDERS, Reason
 from tidepool.policy.freshness import RECENT_SECONDS, Freshness
@@ -29,10 +27,9 @@ _MOVED_FOR_ROOM = Outcome(
     Cause.LOST, detail="its host could not give it its new size", detail_code=Reason.RESIZED
 )
 
-WORTH_A_LAST_SAVE_SECONDS = 5.0  # of work. A stop comes once, so it may be keener than a move.
-
 SNAPSHOT_SECONDS = 10.0  # for which a last snapshot is tried, since what declines it often lasts a moment
 OWN_SAVE_SECONDS = 30.0  # the least that a job which saves itself is given for its last save
+LEAST_ANSWER_SECONDS = 5.0  # likewise, at a shutdown that finds little work to lose
 EARLIER_SAVE_SECONDS = 1.0  # for which a last capture waits for the answer to the one before it
 LEAST_SENDING_SECONDS = 600.0
 NO_HOLDERS_SECONDS = 10.0
@@ -79,81 +76,109 @@ class Move:
         return self._freshness.accepts(age)
 
 
-@dataclass
-class Leaving:
-    """The last capture waits a moment, in which the controller may say that the host's disk will not last.
+class Why(IntEnum):
+    """The highest names the instance's end."""
 
-    Whatever stops the agent may be signalling the job too. On a host that would not see that, no end is the
-    job's own, and no capture counts until the job has outlived that moment.
-    """
+    RECLAIM = auto()
+    LEAVING = auto()
+    ROOM = auto()  # it needs more than this host can give it
+    PAST_MOST = auto()  # it has passed its maximum, which stands even if the job ends by itself meanwhile
 
-    outcome: Outcome  # how the instance ends, unless its job does
-    doubts_capture: bool  # one was under way, on such a host
-    waits_until: float = inf
-    works_until: float = -inf  # as its controller has said
-    is_due: bool = False  # both have passed
-    parks: bool = True  # its last capture is yet to be written to the host's own disk
-    is_parked: bool = False
 
-    def follow(self, alarm: Alarm, now: float, *, may_work: bool) -> None:
-        """Call only between captures, since no signal takes effect while the job is stopped."""
-        self.waits_until = min(self.waits_until, now + FAILURE_DOUBT_SECONDS)
-        self.is_due = alarm.has_come(max(self.waits_until, self.works_until if may_work else -inf), now)
+@dataclass(frozen=True)
+class Stop:
+    why: Why
+    outcome: Outcome
+    capture_by: float = inf  # or the job is given up
+    gone_by: float = inf  # the job and its captures, for the owner's sake
+    halts: bool = False  # at once and for good, so its clocks cannot jump
+    is_leaving: bool = False  # the agent is
+
+    @property
+    def awaits_save(self) -> bool:
+        """For a reclaim alone, the instance ends as soon as it is captured, and the capture is rescued."""
+        return self.why > Why.RECLAIM
+
+    @property
+    def may_work_on(self) -> bool:
+        return self.why is Why.LEAVING and not self.halts
+
+    def __or__(self, other: "Stop") -> "Stop":
+        first = max(self, other, key=lambda x: (x.why, x.outcome.used, x.outcome.cause, x.outcome.detail))
+        return Stop(
+            first.why,
+            first.outcome,
+            min(self.capture_by, other.capture_by),
+            min(self.gone_by, other.gone_by),
+            self.halts or other.halts,
+            self.is_leaving or other.is_leaving,
+        )
+
+    def ending(self, fate: str) -> Outcome:
+        """What became of a halted job is part of the reason."""
+        is_told = self.halts and self.why <= Why.LEAVING and fate
+        return Outcome(Cause.LOST, detail=f"{self.outcome.detail}, and {fate}") if is_told else self.outcome
 
 
 class Hold(Enum):
     RUNS = auto()  # until its next safe point
-    STOPPED = auto()  # for the capture. It runs again only if that fails.
-    KILLED = auto()  # it has been captured
+    HALTING = auto()
+    STOPPED = auto()  # for the capture. It runs again only if that fails, and it was not halted.
+    KILLED = auto()
 
 
 @dataclass
 class LastSave:
-    """The job stands still from its capture on, so no work is lost."""
+    """How far a `Stop` has got. The job stands still from its capture on, so no work is lost.
 
-    outcome: Outcome  # how the instance ends
-    is_past_most: bool  # `outcome` stands, even if the job ends by itself meanwhile
-    capture_by: float
-    at_risk: float  # seconds of work
+    Whatever stops the agent may be signalling the job too, so that capture first waits a moment. On a host
+    that would not see the signal, no end is the job's own, and no capture counts, until that has passed.
+    """
+
+    stop: Stop
     hold: Hold = Hold.RUNS
-    taken: Checkpoint | None = None  # set with KILLED
-    taken_at: float = inf
-
-    def grow(self, outcome: Outcome, *, is_past_most: bool) -> None:
-        if is_past_most or not self.is_past_most:
-            self.outcome, self.is_past_most = outcome, is_past_most
-
-    def stop(self) -> None:
-        self.hold = Hold.STOPPED
-
-    def release(self) -> None:
-        self.hold = Hold.RUNS
-
-    def take(self, checkpoint: Checkpoint, captured_at: float) -> None:
-        self.hold, self.taken, self.taken_at = Hold.KILLED, checkpoint, captured_at
-
-    def given_up_at(self, record: JobRecord) -> float:
-        """When the instance ends, unless the record changes first."""
-        if self.taken is None:
-            return self.capture_by if self.hold is Hold.RUNS else inf
-        if self.taken in (record.checkpoint, record.latest_draft):
-            return -inf
-        if record.reason_code in NO_HOLDERS:
-            return self.taken_at + min(self.at_risk, NO_HOLDERS_SECONDS)
-        return self.taken_at + max(self.at_risk, LEAST_SENDING_SECONDS)
-
-
-@dataclass
-class Reclaim:
-    """The job never runs here again, so its clocks cannot jump. Its capture outlasts it, to be rescued."""
-
-    outcome: Outcome
-    at: float
-    is_halted: bool = False
+    is_due: bool = False  # the capture need wait no longer
+    waits_until: float = -inf
+    works_until: float = -inf  # since no host could take it yet
+    overtakes_at: float = inf  # it waits no longer for the answer to the capture before it
+    departs_at: float = inf  # the agent waits no longer for a capture
+    doubts_capture: bool = False  # one was under way when the agent was stopped, on such a host
+    parks: bool = False  # the capture is yet to be written to the host's own disk
+    is_parked: bool = False
     is_capturing: bool = False  # for the last time
+    is_to_park: bool = False  # that capture
+    freed_at: float = -inf  # when an earlier capture ceased to stand in its way
+    taken: Checkpoint | None = None
+    taken_at: float = inf
+    at_risk: float = 0.0  # seconds of work
 
-    def ending(self, fate: str) -> Outcome:
-        return Outcome(Cause.LOST, detail=f"{self.outcome.detail}, and {fate}")
+    def follow(self, alarm: Alarm, now: float, *, is_running: bool) -> None:
+        """Call only between captures, since no signal takes effect while the job is stopped."""
+        self.waits_until = min(self.waits_until, now + FAILURE_DOUBT_SECONDS)
+        works_until = self.works_until if is_running and self.stop.may_work_on else -inf
+        self.is_due = alarm.has_come(max(self.waits_until, works_until), now)
+
+    def is_with_a_peer(self, record: JobRecord) -> bool:
+        return self.taken is not None and is_with_a_peer(record, self.taken)
+
+    def ends_at(self, record: JobRecord, heard_since: float) -> float:
+        """When the instance ends, unless the record changes first. Ask only between captures.
+
+        `heard_since` is when its controller last found a broker, without which nothing can be saved.
+        """
+        if self.taken is None:
+            capture_by = max(self.stop.capture_by, self.freed_at + SNAPSHOT_SECONDS)
+            return min(inf if self.hold is Hold.STOPPED else capture_by, self.departs_at)
+        if self.taken == record.checkpoint or not self.stop.awaits_save:
+            return -inf
+        # Another host can go on from a draft, but a limit is for the ledger to judge, which closes the epoch.
+        is_for_ledger = self.stop.outcome.cause is not Cause.LOST
+        if self.taken == record.latest_draft and not (is_for_ledger and self.is_with_a_peer(record)):
+            return -inf
+        since = max(self.taken_at, heard_since)
+        if record.reason_code in NO_HOLDERS:
+            return since + min(self.at_risk, NO_HOLDERS_SECONDS)
+        return since + max(self.at_risk, LEAST_SENDING_SECONDS)
 
 
 class Deadline:
@@ -172,9 +197,6 @@ class Deadline:
         least, most = LAST_SAVE_SECONDS
         lead = min(max(least, min(limit / 10, most), 3 * answer_seconds), limit / 2)
         self.call_at, self.patience = limit_at - lead, lead / 2
-
-    def call_now(self, now: float) -> None:
-        self.call_at, self.patience = now, EARLIER_SAVE_SECONDS
 
     def watch(self, save: Save, now: float) -> None:
         if self._was_capturing:

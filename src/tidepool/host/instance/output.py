@@ -34,6 +34,10 @@ class PutOff(TidepoolError):
     """An upload has made way for the job's last capture."""
 
 
+class Overtaken(PutOff):
+    """Later output has gone first, and a checkpoint must never cover any from after its safe point."""
+
+
 class Unsent(NamedTuple):
     before: Output  # what the vault has
     receipts: tuple[SegmentReceipt, ...]  # for that
@@ -106,7 +110,7 @@ class Spool:
 
     def carry(self, positions: OutputPositions) -> bool:
         """Makes the segments up to there, if it may and they are few. Hold `turn`. Blocks."""
-        ends = {Stream.STDOUT: positions.stdout, Stream.STDERR: positions.stderr}
+        ends = self._ends(positions)
         size = sum(end - self._uploaded_of(stream) for stream, end in ends.items())
         if not self.may_carry or size + sum(len(each.blob) for each in self.carried) > MOST_CARRIED_BYTES:
             return False
@@ -124,6 +128,7 @@ class Spool:
                     (*self.carried, *made),
                     replace(self._uploaded, **{stream.value: head}),
                 )
+                _free(self.path(stream), end)
         return True
 
     async def hand_in(self, epoch: int, committed: Output) -> tuple[SegmentReceipt, ...]:
@@ -134,7 +139,7 @@ class Spool:
     def foresee(self, positions: OutputPositions, committed: Output) -> Unsent:
         """The heads that the next `upload` will return, worked out with no vault. Hold `turn`. Blocks."""
         after = self._uploaded
-        for stream, end in ((Stream.STDOUT, positions.stdout), (Stream.STDERR, positions.stderr)):
+        for stream, end in self._ends(positions).items():
             head, checksum = after.head(stream), self._checksums[stream]
             for piece in self.pieces(stream, self._start.head(stream).length + end):
                 head, checksum = segments.extend(head, bytes(piece))[0], zlib.crc32(piece, checksum)
@@ -199,18 +204,24 @@ class Spool:
         return None
 
     async def _send(self, epoch: int, positions: OutputPositions) -> None:
+        ends = self._ends(positions)
         with self._uploads.of(sum(len(each.blob) for each in self.carried)) as pacer:
             for each in self.carried:
                 facts = self._job, epoch, each.stream, each.after, each.blob, self._uploaded, pacer
                 receipt = await with_retries(self._job, partial(self._vault.upload_segment, *facts))
                 self._receipts = sorted({*self._receipts, receipt}, key=lambda one: one.after.length)
                 self.carried = self.carried[1:]
-        await self._extend(epoch, Stream.STDOUT, positions.stdout)
-        await self._extend(epoch, Stream.STDERR, positions.stderr)
+        for stream, end in ends.items():
+            await self._extend(epoch, stream, end)
+
+    def _ends(self, positions: OutputPositions) -> dict[Stream, int]:
+        ends = {Stream.STDOUT: positions.stdout, Stream.STDERR: positions.stderr}
+        if any(end < self._uploaded_of(stream) for stream, end in ends.items()):
+            raise Overtaken(Code.CONFLICT, "Later output was uploaded first.")
+        return ends
 
     async def _extend(self, epoch: int, stream: Stream, end: int) -> None:
         head, begin = self._uploaded.head(stream), self._uploaded_of(stream)
-        assert begin <= end, "a checkpoint must never cover output from after its safe point"
         if begin < end:
             path, checksum = self.path(stream), 0
 
@@ -241,8 +252,7 @@ class Spool:
             self._checksums[stream], self._next_marks[stream] = checksum, mark
             self._receipts += receipts
             self._uploaded = replace(self._uploaded, **{stream.value: receipts[-1].after})
-            if end > MAX_TAIL_BYTES + mmap.PAGESIZE:
-                await in_thread(_free, path, end - MAX_TAIL_BYTES)
+            await in_thread(_free, path, end)
 
     def _find_mark(self, stream: Stream, end: int, checksum: int) -> int:
         mark = spool_file.find_mark(self.path(stream), end, checksum, self._next_marks[stream])
@@ -266,8 +276,9 @@ def _size(path: Path) -> int:
         return 0  # the command never ran here
 
 
-def _free(path: Path, length: int) -> None:
-    """Makes a hole of what the vault has, so that old output does not count against the job's disk."""
-    length -= length % mmap.PAGESIZE
+def _free(path: Path, end: int) -> None:
+    """Makes a hole of what is uploaded or carried, so that it does not count against the job's disk."""
+    if (length := (end - MAX_TAIL_BYTES) // mmap.PAGESIZE * mmap.PAGESIZE) <= 0:
+        return
     with suppress(OSError), path.open("r+b") as file, mmap.mmap(file.fileno(), length) as uploaded:
         uploaded.madvise(mmap.MADV_REMOVE)

@@ -35,10 +35,9 @@ async def watch_writes(place: Workplace, meter: CostMeter) -> None:
 
 
 async def watch_disk(place: Workplace, launch: Launch) -> None:
-    """Copies, its software or its snapshots may be given the part of its `disk` that it does not take."""
-    order, told, step = place.order, 0, launch.limits.disk // DISK_STEPS + 1
-    may_be_shared = order.record.saved or order.spec.mounted or order.borrowed_disk
-    while place.memory_room or may_be_shared or place.traits.captures_processes:
+    """Copies, its software or its captures may be given the part of its `disk` that it does not take."""
+    told, step = 0, launch.limits.disk // DISK_STEPS + 1
+    while True:
         await asyncio.sleep(DISK_LOOK_SECONDS)
         in_memory = launch.use.directory if place.memory_room else 0
         if (used := max(launch.disk_used.bytes - in_memory, 0) // step * step) != told:

@@ -40,7 +40,7 @@ async def restore(place: Workplace, track: Callable[[], Awaitable[Tracker]]) -> 
         raise TidepoolError(
             Code.INVALID, "The saved checkpoint does not go with the committed output, or with its kind."
         )
-    if place.order.draft:
+    if place.order.draft and place.order.draft.carries_output:
         place.spool.carried = extra.carried(pages.manifest.extra)
     tracker, pinned = await track(), None
     # A small state is kept in memory, as the base of its next delta.

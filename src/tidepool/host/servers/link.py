@@ -43,6 +43,7 @@ NEEDS_PERSON_SECONDS = 30.0
 ASK_BROKERS_EVERY_SECONDS = 5.0
 # For a deputy to call, before the other controllers are troubled. The more hosts, the dearer that would be.
 LEAST_SUMMONS_SECONDS, SUMMONS_SECONDS = 1.0, 10.0
+FAILOVER_SECONDS = 5.0
 CROWD_SECONDS = 5.0  # of handshakes: a campus that large has only some of its beats answered
 ABSENT = "the host serves nothing while it is not lent"
 
@@ -94,6 +95,12 @@ class ControllerLink:
     @property
     def is_connected(self) -> bool:
         return self._serving is not None and not self._greeted[self._serving].is_silent
+
+    @property
+    def may_be_heard(self) -> bool:
+        """By a controller that is only slow, or by another that may be taking over."""
+        has_others = len(self._memory.known.controllers) > 1
+        return self._serving is not None or (has_others and self._alone_for() < FAILOVER_SECONDS)
 
     def is_alone(self) -> bool:
         """For longer than a controller's failover takes."""

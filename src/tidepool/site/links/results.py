@@ -27,6 +27,7 @@ class _Booking:
 
 @dataclass
 class _Upload:
+    host: Host
     began_at: float
     own: _Booking | None = None
     copies: _Booking | None = None  # room on the uplink, for what its campus's broker sends to the others
@@ -47,8 +48,14 @@ class Results:
             self._pace(job, runner, Priority.RESTORE, instance.uploading)
         elif runner and instance and instance.phase is Phase.RUNNING and instance.uploading:
             self._pace(job, runner, Priority.SAVE, instance.uploading)
+        elif sender := self._sender_of_a_copys_output(job):
+            self._pace(job, sender, Priority.RESTORE, sender.holdings[job.id].uploading)
         else:
             self.forget(job)
+
+    def _sender_of_a_copys_output(self, job: Job) -> Host | None:
+        present = self._state.present.get(job.id, ())
+        return next((host for host in present if host.in_touch and host.holdings[job.id].uploading), None)
 
     def held_up_by(self, job: Job) -> Link | None:
         """The link that keeps an overdue save waiting for its output, once that is worth saying."""
@@ -67,7 +74,9 @@ class Results:
 
     def _pace(self, job: Job, runner: Host, priority: Priority, size: int) -> None:
         state, tuning, now = self._state, self._state.tuning, self._state.clock.now
-        upload = self._uploads.setdefault(job, _Upload(now))
+        if job in self._uploads and self._uploads[job].host is not runner:
+            self.forget(job)  # its links are another's
+        upload = self._uploads.setdefault(job, _Upload(runner, now))
         uplink, is_near = runner.lab.uplink.outward, state.fleet.has_broker and runner.local
         if upload.own is None:
             if not (size or state.clock.reached(upload.began_at + tuning.unpaced_results_seconds)):
