@@ -153,6 +153,8 @@ class Oracle:
 
     def overhear(self, receiver: str, item: object) -> None:
         machines = self._world.machines
+        if isinstance(item, News) and item.ahead:  # which its controller may hand in, though no host hears it
+            self._named_ahead.update((item.job, draft) for draft in item.ahead.record.drafts)
         if isinstance(item, News) and item.is_surplus and item.record and item.record.checkpoint:
             self._check_surplus(machines[receiver].desktop, item.record, item.record.checkpoint)
             self._surplus.add((receiver, (item.job, item.record.checkpoint)))
@@ -198,7 +200,6 @@ class Oracle:
             if placement != ahead.runner and not self.ledger_went_back:
                 self._require_descent(ahead, placement)
             self._note_answers(ahead, placement)
-        self._named_ahead.update((job, draft) for draft in ahead.drafts)
 
     def _note_answers(self, record: JobRecord, placement: Placement) -> None:
         key = record.id, placement.epoch
@@ -288,14 +289,14 @@ class Oracle:
     def handing_in(self, run: Run, epoch: int) -> None:
         self._require((run.job, epoch) in self._runners, "rule 6", f"a trial of {run.job} shows its work")
 
-    def capturing(self, run: Run, epoch: int, number: int, is_last: bool) -> None:
-        """A last capture may be made ahead of its turn, since a stop cannot wait. None is proposed so."""
+    def capturing(self, run: Run, epoch: int, number: int, stop: str) -> None:
+        """Each kind of stop may make one capture ahead of its turn, since it cannot wait. None is proposed so."""
         self._require((run.job, epoch) in self._started, "rule 6", f"{run.job} was captured with no epoch")
         is_ahead = number > self._answered.get((run.job, epoch), 0) + 1
-        may_be_ahead = is_last and not run.captured_ahead
+        may_be_ahead = stop and stop not in run.captured_ahead.values()
         self.proposing(run.job, epoch, number - 1 if may_be_ahead else number)
         if is_ahead:
-            run.captured_ahead = number
+            run.captured_ahead[number] = stop
 
     def proposing(self, job: JobId, epoch: int, number: int) -> None:
         in_turn = number <= self._answered.get((job, epoch), 0) + 1

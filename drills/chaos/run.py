@@ -1,6 +1,6 @@
 """An instance, as the oracle knows it."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from math import inf
 
 from drills.chaos.hardware import Hardware
@@ -33,7 +33,7 @@ class Run:
     is_guest: bool = False  # it came when its memory was promised to others
     was_crowded_out: bool = False  # and they came to need it
     met_a_broken_host: bool = False
-    captured_ahead: int = 0  # the number of its one capture out of turn, unless that has failed
+    captured_ahead: dict[int, str] = field(default_factory=dict)  # for which stop, unless it has failed
     stepped_at: float = 0.0
     was_reclaimed: bool = False
     was_signalled: bool = False  # by its host's shutdown, which then leaves nothing to capture

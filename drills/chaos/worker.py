@@ -93,10 +93,13 @@ class Worker:
                 self._answer_soon()
             case effects.Capture():
                 has_cause = bool(self.run.mishap) or self._world.oracle.must_make_way(self.run)
-                must_stop = (effect.stays_stopped and has_cause) or (effect.parks and self.run.must_park)
-                self._world.oracle.capturing(
-                    self.run, effect.epoch, effect.number, must_stop or self._is_near_limit(effect)
-                )
+                stops = {
+                    "leaving": effect.parks and self.run.must_park,
+                    "standing": effect.stays_stopped and has_cause,
+                    "time limit": self._is_near_limit(effect),
+                }
+                stop = next((name for name, applies in stops.items() if applies), "")
+                self._world.oracle.capturing(self.run, effect.epoch, effect.number, stop)
                 if self._is_due:
                     self._answer_seconds = max(self._answer_seconds, self._agent.process.now - self._due_at)
                 self._is_due = False
@@ -348,8 +351,7 @@ class Worker:
         agent.tell(events.Captured(*self._names, proposal, copy))
 
     def _capture_failed(self, number: int, trouble: str = "", *, is_declined: bool = False) -> None:
-        if self.run.captured_ahead == number:
-            self.run.captured_ahead = 0
+        self.run.captured_ahead.pop(number, None)
         self._agent.tell(
             events.CaptureFailed(*self._names, trouble, is_declined, PAUSE_SECONDS * is_declined)
         )
