@@ -23,6 +23,7 @@ These are records of their time. [The manual](../README.md#the-manual) describes
 | | [rolling-forward](rolling-forward.md), [encrypted-backups](encrypted-backups.md) | A restore that keeps what old ledgers have, files that a ledger outlives, and backups by default |
 | | [cost-of-a-call](cost-of-a-call.md) | Fewer calls to etcd, quicker takeovers and commands, and why the seal stays |
 | | [leader-at-scale](leader-at-scale.md) | Paced commits, followers of output, cold files, and 40,000 jobs |
+| | [bounded-steps](bounded-steps.md) | Requests at the stated limits that do not stop the leader |
 | | [cost-of-the-servers](cost-of-the-servers.md) | 32,000 jobs with output and 64,000 without: the profile, each cut, and a failover |
 | | [vault](vault.md), [vault-process](vault-process.md) | Inputs, output and results; their own process, and packs |
 | | [vault-batches](vault-batches.md) | Four times the saves and ends: batches, one sync, cheap pings and one core |
@@ -85,6 +86,7 @@ These are records of their time. [The manual](../README.md#the-manual) describes
 | | [tails](tails.md) | The slowest saves and restores |
 | Users | [seeing-into-jobs](seeing-into-jobs.md) | How `ps`, `ls`, `tail` and the page reach a job, and when Python's lines appear |
 | Evidence | [fault-simulation](fault-simulation.md), [history-checker](history-checker.md), [checks-that-can-fail](checks-that-can-fail.md), [twins-under-snapshots](twins-under-snapshots.md), [tests-that-failed-by-chance](tests-that-failed-by-chance.md), [checking-0.4](checking-0.4.md), [promises-of-0.5](promises-of-0.5.md), [promises-of-departures](promises-of-departures.md) | How the promises are tested, and what that found |
+| | [accounting-for-work](accounting-for-work.md) | How the fault simulation sees unsaved work that is thrown away |
 | | [scenario-runner](scenario-runner.md), [simulator-against-real-runs](simulator-against-real-runs.md) | Real drills, and whether the simulator predicts them |
 | | [measuring-0.5.0](measuring-0.5.0.md), [causes-of-the-misses](causes-of-the-misses.md), [figures-before-0.5.0](figures-before-0.5.0.md), [runs-up-to-0.3.0](runs-up-to-0.3.0.md) | The runs, floors and causes behind the manual's figures, and older versions' figures |
 | | [controller-memory](controller-memory.md) | Why a controller seemed to leak |

@@ -290,7 +290,7 @@ class Oracle:
         self._require((run.job, epoch) in self._runners, "rule 6", f"a trial of {run.job} shows its work")
 
     def capturing(self, run: Run, epoch: int, number: int, stop: str) -> None:
-        """Each kind of stop may make one capture ahead of its turn, since it cannot wait. None is proposed so."""
+        """Each kind of stop may make one capture ahead of its turn. None is proposed so."""
         self._require((run.job, epoch) in self._started, "rule 6", f"{run.job} was captured with no epoch")
         is_ahead = number > self._answered.get((run.job, epoch), 0) + 1
         may_be_ahead = stop and stop not in run.captured_ahead.values()

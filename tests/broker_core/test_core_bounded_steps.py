@@ -7,10 +7,11 @@ import pytest
 from msgspec.structs import replace
 
 from tests.broker_core.harness import OFFER, Pool, refused
+from tidepool.broker.core.jobs import long_changes
 from tidepool.model import limits
 from tidepool.model.errors import Code
-from tidepool.model.spec import FEATURES, Excerpt, JobSpec
-from tidepool.model.views import RerunRequest, SubmitRequest
+from tidepool.model.spec import FEATURES, GIB, Excerpt, JobSpec
+from tidepool.model.views import EditRequest, ReleaseRequest, RerunRequest, SubmitRequest
 
 FOLDERS = tuple(f"/home/ada/survey/part{number}" for number in range(64))
 
@@ -75,3 +76,94 @@ def test_a_job_with_the_most_parents_and_inputs_is_not_checked_for_each_pair(poo
     excerpts = tuple(Excerpt("out", f"in{n}", job=parent) for n, parent in enumerate(parents[:1_000]))
     with at_most(2_500_000):
         pool.submit(after=parents, excerpts=excerpts)
+
+
+def held_one_by_one(pool, count, **spec):
+    array = pool.submit(array=count, **spec)
+    for task in range(count):
+        pool.core.control.hold("ada", f"{array}.{task}")
+    pool.flush()
+    return array
+
+
+CHANGES = {
+    "cancel": lambda core, array: core.control.cancel("ada", array),
+    "release": lambda core, array: core.control.release("ada", array, ReleaseRequest(memory=3 * GIB)),
+    "edit": lambda core, array: core.editor.edit("ada", array, EditRequest(memory=3 * GIB)),
+}
+
+
+@pytest.mark.parametrize("fails_over", [False, True])
+@pytest.mark.parametrize("change", CHANGES)
+def test_a_change_to_many_records_goes_in_slices_and_ends_under_any_leader(pool, change, fails_over):
+    array = held_one_by_one(pool, 4_500)
+    assert CHANGES[change](pool.core, array).jobs == 4_500
+    writes = [sum(len(batch.writes) for batch in pool.flush())]
+    if fails_over:
+        pool.restart()
+    while pool.core.long_changes.is_under_way(array):
+        refused(Code.UNAVAILABLE, pool.core.control.hold, "ada", f"{array}.4499")
+        writes.append(sum(len(batch.writes) for batch in pool.flush()))
+    assert len(writes) > 2 and max(writes) < 2_100
+    left = {
+        (each.state, each.needs.memory) for each in map(pool.record, (f"{array}.{n}" for n in range(4_500)))
+    }
+    assert left == {
+        {"cancel": ("cancelled", 2 * GIB), "release": ("queued", 3 * GIB)}.get(change, ("held", 3 * GIB))
+    }
+    pool.checking = True
+    pool.flush()
+
+
+def test_no_job_starts_or_goes_on_while_its_array_is_being_cancelled(pool, monkeypatch):
+    array = held_one_by_one(pool, 50)
+    pool.core.control.release("ada", array)
+    pool.core.editor.edit("ada", f"{array}.49", EditRequest(priority=1))
+    assert pool.open("north", 1) == [f"{array}.49"]
+    other = pool.submit("bob")
+    monkeypatch.setattr(long_changes, "SLICE_RECORDS", 5)
+    pool.core.control.cancel("ada", array)
+    assert pool.record(f"{array}.49").state == "cancelled"
+    assert pool.open("north", 6) == [other]
+    later = pool.submit()
+    while pool.core.long_changes.is_under_way(array):
+        pool.flush()
+    assert (pool.dispatched(), pool.status(array).counts) == ([later], {"cancelled": 50})
+
+
+@pytest.mark.parametrize(
+    "aside", [{}, {"max_running": 1}, {"after": ("1",)}], ids=["queued", "capped", "waiting"]
+)
+def test_edits_keep_to_the_limit_on_sizes(pool, monkeypatch, aside):
+    monkeypatch.setattr(limits, "MAX_KINDS_PER_USER", 5)
+    pool.submit()
+    array, edit = pool.submit(array=9, **aside), pool.core.editor.edit
+    for task in range(4):
+        edit("ada", f"{array}.{task}", EditRequest(memory=GIB + task))
+    assert "different sizes" in refused(
+        Code.OVERLOADED, edit, "ada", f"{array}.4", EditRequest(memory=GIB + 4)
+    )
+    edit("ada", f"{array}.4", EditRequest(memory=GIB))
+    edit("ada", f"{array}.3", EditRequest(memory=GIB + 4))
+    edit("ada", array, EditRequest(memory=3 * GIB))
+    edit("ada", f"{array}.4", EditRequest(memory=GIB + 5))
+
+
+def test_held_jobs_cannot_bring_more_sizes_into_the_queue(pool, monkeypatch):
+    monkeypatch.setattr(limits, "MAX_KINDS_PER_USER", 5)
+    array, control = held_one_by_one(pool, 9), pool.core.control
+    for task in range(9):
+        pool.core.editor.edit("ada", f"{array}.{task}", EditRequest(memory=GIB + task))
+    assert "different sizes" in refused(Code.OVERLOADED, control.release, "ada", array)
+    assert control.release("ada", array, ReleaseRequest(memory=2 * GIB)).jobs == 9
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="10502: a new priority moves every place at once"
+)
+def test_a_new_priority_goes_through_many_records_in_slices(pool, monkeypatch):
+    array = held_one_by_one(pool, 900)
+    pool.core.control.release("ada", array)
+    monkeypatch.setattr(long_changes, "SLICE_RECORDS", 10)
+    with at_most(30_000):
+        pool.core.editor.edit("ada", array, EditRequest(priority=1))

@@ -6,7 +6,6 @@ from msgspec.structs import replace
 from tests.broker_core.harness import OFFER, Pool
 from tests.broker_core.test_core_dependencies import code_of, fail_over, finish, rerun, start
 from tests.broker_core.test_core_exports import FILES, RESUME, export, resumed_from
-from tidepool.model.job import Cause
 from tidepool.model.spec import FEATURES, Bundle, Origin
 from tidepool.model.views import ReleaseRequest
 
@@ -20,10 +19,10 @@ def pool():
     return pool
 
 
-def time_out(pool, job, files):
+def save_and_stop(pool, job, files):
     start(pool, job)
     assert not pool.save(job, written=0)
-    assert not pool.end(job, Cause.TIME_LIMIT, None)
+    pool.core.control.cancel("ada", job)
     export(pool, job, files)
 
 
@@ -56,21 +55,21 @@ def test_a_rerun_keeps_the_cores_that_a_release_gave(pool):
 
 def test_a_second_resume_by_the_first_id_takes_the_later_checkpoint(pool):
     job = pool.submit()
-    time_out(pool, job, FILES)
-    time_out(pool, pool.core.admission.rerun("ada", job, RESUME).id, LATER)
+    save_and_stop(pool, job, FILES)
+    save_and_stop(pool, pool.core.admission.rerun("ada", job, RESUME).id, LATER)
     assert resumed_from(pool, job) == {0: Origin(LATER, 1)}
 
 
 def test_each_job_of_an_array_resumes_from_its_own_furthest_run(pool):
     array = pool.submit(array=2)
     for task in range(2):
-        time_out(pool, f"{array}.{task}", FILES)
-    time_out(pool, pool.core.admission.rerun("ada", f"{array}.1", RESUME).id + ".1", LATER)
+        save_and_stop(pool, f"{array}.{task}", FILES)
+    save_and_stop(pool, pool.core.admission.rerun("ada", f"{array}.1", RESUME).id + ".1", LATER)
     assert resumed_from(pool, array) == {0: Origin(FILES, 1), 1: Origin(LATER, 1)}
 
 
 def test_a_run_that_started_over_does_not_stand_for_the_checkpoint_that_was_named(pool):
     job = pool.submit()
-    time_out(pool, job, FILES)
-    time_out(pool, rerun(pool, job), LATER)
+    save_and_stop(pool, job, FILES)
+    save_and_stop(pool, rerun(pool, job), LATER)
     assert resumed_from(pool, job) == {0: Origin(FILES, 1)}

@@ -149,6 +149,7 @@ def test_another_leader_finishes_an_edit():
     assert others
     commit(pool.ledger, first.writes)
     core = build(pool.ledger)
+    core.drain()
     assert {core.storage.record(f"1.{task}").needs.memory for task in range(1500)} == {GIB}
 
 

@@ -69,6 +69,7 @@ class FairQueue(Generic[Kind]):
         self._standings: dict[UserName, _Standing] = {}
         self._groups: dict[GroupName, _Standing] = {}
         self._served = 0
+        self.resting: set[UserName] = set()  # they keep their places, and get no turn
         self.passed_over: dict[
             tuple[UserName, Kind], None
         ] = {}  # lines that have missed a turn in this round
@@ -163,7 +164,7 @@ class FairQueue(Generic[Kind]):
         """
         members = {
             party: sorted(each.rank() for each in users)
-            for party, users in self._parties(self._lines).items()
+            for party, users in self._parties(self._lines.keys() - self.resting).items()
         }
         parties = sorted((party.rank(), party) for party in members)  # a sorted list is a heap
         misfits: set[Kind] = set()

@@ -2,6 +2,7 @@
 
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
+from operator import not_
 from typing import TypeAlias, TypeVar
 
 import msgspec
@@ -22,6 +23,8 @@ from tidepool.model.job import Stamp
 from tidepool.model.problem import Problem
 from tidepool.model.routes import FORGOTTEN, POSITION_HEADER, REMOVE, A, Q, Route
 from tidepool.net.calls import Reach
+
+LONG_CHANGE_SECONDS = 20.0
 
 T = TypeVar("T")
 Use: TypeAlias = Callable[[BrokerCore, UserName], T]
@@ -91,7 +94,14 @@ class Call:
                 return outcome.error(), str(core.callers.position)
             return msgspec.msgpack.decode(outcome, type=route.answer), str(core.callers.position)
 
-        answer, position = await self.leadership.call(carry_out)
+        def is_under_way(core: BrokerCore) -> bool:
+            return core.long_changes.is_under_way(self.subject)
+
+        (answer, position), is_long = await self.leadership.call(
+            lambda core: (carry_out(core), is_under_way(core))
+        )
+        if is_long:  # so that what its caller reads next shows all of it
+            await self.leadership.watch(self.subject, is_under_way, not_, LONG_CHANGE_SECONDS)
         if position:
             self.answer_headers[POSITION_HEADER] = position
         if isinstance(answer, TidepoolError):

@@ -13,6 +13,7 @@ _TERM = "offline"
 class LedgerEditor:
     def __init__(self, records: list[Record], signer: Signer) -> None:
         self.core = BrokerCore(records, _TERM, signer, now=0.0, wall=time.time())
+        self.core.long_changes.finish()
         self._records = records
 
     def finish(self) -> list[Record]:

@@ -114,7 +114,8 @@ async def _admit(
             files.lose_results(job, are_some_left=reader.found[results].size > 0)
             without_results.append(job)
     held = files.hold_readers(uploads, without_results)
-    editor.core.control.finish_sweeps()
+    editor.core.control.resume_sweeps()
+    editor.core.long_changes.finish()
     warnings = [
         *_named("No folder has the latest output of", without_output, ""),
         *_named("No folder has the results of", without_results, " Any that had succeeded is now failed."),

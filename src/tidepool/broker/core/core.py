@@ -100,6 +100,7 @@ class BrokerCore:
         directory = Directory(ledger, outbox, members.of_role(Role.HOST), members.drained)
         histories = Histories(ledger, outbox, directory, clock)
         jobs = self._jobs = Jobs(ledger, outbox, queue, histories, settings.volume_jobs)
+        self.long_changes = jobs.long_changes
         storage = Storage(ledger, outbox, jobs, accounts, directory, clock, settings.inputs_pin_seconds)
         exports = self.exports = Exports(ledger, outbox, jobs, storage, clock)
         dispatcher = self._dispatcher = Dispatcher(outbox, jobs, queue, directory, clock, settings)
@@ -117,7 +118,6 @@ class BrokerCore:
         self.admission = Admission(
             outbox,
             jobs,
-            queue,
             accounts,
             directory,
             storage,
@@ -180,8 +180,8 @@ class BrokerCore:
         self.chore = _COMMITTING  # to blame for an error of `tick` or `drain`
         if not self.halted:
             self._key_changes.follow()
-            self.control.finish_sweeps()
-            self.editor.finish_edits()
+            self.control.resume_sweeps()
+            self.editor.resume_edits()
             trust.repeat_owed(ledger)
 
     @property
@@ -270,6 +270,7 @@ class BrokerCore:
     def drain(self) -> list[Batch]:
         """Dispatches what can be, and returns all that has been decided since the last call."""
         if not self.halted:
+            self._do("changing an array", self.long_changes.go_on)
             self._do("reviewing dependencies", self.dependencies.review)
             self._do("noting messages", self.notices.review)
             self._do("dispatching", self._dispatcher.run)

@@ -35,7 +35,6 @@ from tidepool.model.job import JobRecord, JobState
 from tidepool.model.spec import CONTENTS, NO_CONTAINER, SNAPSHOTS, UNLISTED, VM, Bundle, JobSpec, Origin
 from tidepool.model.units import format_size
 from tidepool.model.views import RerunRequest, SubmitRequest, Submitted
-from tidepool.policy.fair_share import FairQueue
 
 MAX_SUBMISSION_BYTES = 480 << 10  # what one step may write. It holds about 5,000 checkpoints.
 MAX_RERUNS = 10_000  # of one submission, whose record lists them
@@ -105,7 +104,6 @@ class Admission:
         self,
         outbox: Outbox,
         jobs: Jobs,
-        queue: FairQueue[Demand],
         accounts: Accounts,
         directory: Directory,
         storage: Storage,
@@ -119,7 +117,6 @@ class Admission:
     ) -> None:
         self._outbox = outbox
         self._jobs = jobs
-        self._queue = queue
         self._accounts = accounts
         self._directory = directory
         self._storage = storage
@@ -144,7 +141,7 @@ class Admission:
             first = self._with_key(user, request.key)
             if first and _is_rerun_by(first.submission, job, request):  # `job` may have been removed since
                 return Submitted(str(first.number), len(first.tasks), repeated=True)
-            family, record = self._jobs.owned(user, job)
+            family, record = self._jobs.to_change(user, job)
             if first:
                 raise _key_is_taken(first)
             return (self._resume if request.resume else self._start_over)(job, family, record, request)
@@ -361,15 +358,7 @@ class Admission:
                     f"{whose} has no room for {count:,} more: {_waiting(counts):,} jobs are queued or held, "
                     f"and the limit is {limit:,}. Submit fewer jobs, or try again when some have started.",
                 )
-        kinds, waiting = self._queue.kinds(user), self._jobs.portfolios[user].waiting
-        if len(kinds) + len(waiting) >= limits.MAX_KINDS_PER_USER:
-            kinds = waiting.keys() | kinds
-        if len(kinds) >= limits.MAX_KINDS_PER_USER and demand not in kinds:
-            raise TidepoolError(
-                Code.OVERLOADED,
-                f"Your queued jobs ask for {len(kinds):,} different sizes and labels, which is the limit. "
-                "Round the sizes up, or try again when some have started.",
-            )
+        self._jobs.require_kinds(user, {demand})
 
 
 def _as_released(spec: JobSpec, records: list[JobRecord]) -> JobSpec:

@@ -59,10 +59,10 @@ class Control:
         self._assignments = assignments
 
     def hold(self, user: UserName, job: JobId, by_admin: bool = False) -> Affected:
-        return self._apply(*self._jobs.owned(user, job), Sweep(JobState.HELD, by_admin=by_admin))
+        return self._apply(*self._jobs.to_change(user, job), Sweep(JobState.HELD, by_admin=by_admin))
 
     def save(self, user: UserName, job: JobId, by_admin: bool = False, *, then_hold: bool = False) -> Saving:
-        family, only = self._jobs.owned(user, job)
+        family, only = self._jobs.to_change(user, job)
         count = 0
         for old in _records(family, only):
             if transitions.has_unsaved_work(old) and not then_hold:
@@ -88,7 +88,7 @@ class Control:
         return Saving(0, len(pending), unserved, len(asked) - len(pending), stopped)
 
     def cancel(self, user: UserName, job: JobId, by_admin: bool = False) -> Affected:
-        family, record = self._jobs.owned(user, job)
+        family, record = self._jobs.to_change(user, job)
         stopped = [
             each
             for each in ([record] if record else family.records.values())
@@ -118,6 +118,7 @@ class Control:
     def cancel_again(self, name: str) -> None:
         """From the revocation of one that the ledger has lost, with what had been committed by then."""
         user, job, account = cancellations.parse(name)
+        self._jobs.long_changes.finish(job)
         family, record = self._jobs.owned(user, job)
         counts = {record.state: 1} if record else family.counts
         unfinished = sum(count for state, count in counts.items() if state not in FINAL_STATES)
@@ -166,6 +167,7 @@ class Control:
 
     def sweep_all(self, sweep: Sweep) -> None:
         """Holds or releases every job that is not over."""
+        self._jobs.long_changes.finish()
         for portfolio in list(self._jobs.portfolios.values()):
             for number in list(portfolio.numbers):
                 if any(self._jobs.has_any(number, state) for state in JobState if state not in FINAL_STATES):
@@ -173,7 +175,7 @@ class Control:
                     self._apply(family, None if family.is_array else self._jobs.record(family, 0), sweep)
 
     def release(self, user: UserName, job: JobId, request: ReleaseRequest = _NO_LARGER) -> Affected:
-        family, record = self._jobs.owned(user, job)
+        family, record = self._jobs.to_change(user, job)
         if record and record.reason_code == Reason.DEPENDENCY_FAILED:
             raise TidepoolError(Code.CONFLICT, f"{job} cannot be released: {record.reason}")
         if not record and family.rest_count and (failed := family.submission.held_for):
@@ -186,13 +188,19 @@ class Control:
                     Code.CONFLICT, f"{job} is still being saved. Raise its limits once it is held."
                 )
             self._check_limits(family, record, request)
-        return self._apply(family, record, Sweep(JobState.QUEUED, request))
+        sweep = Sweep(JobState.QUEUED, request)
+        held = [
+            each for each in ([record] if record else self._jobs.examples(family)) if _applies(sweep, each)
+        ]
+        sizes = {raised(needs, None, request)[0] for needs in {each.needs for each in held}}
+        self._jobs.require_kinds(user, set(map(family.demand, sizes)))
+        return self._apply(family, record, sweep)
 
     def remove(self, user: UserName, job: JobId) -> Affected:
         """Forgets jobs that are over, with their output, results, checkpoints and history."""
         if self._jobs.was_removed(job):
             return Affected(job, 0)  # perhaps by this very request, whose answer was lost
-        family, record = self._jobs.owned(user, job)
+        family, record = self._jobs.to_change(user, job)
         if not FINAL_STATES.issuperset([record.state] if record else family.counts):
             raise TidepoolError(Code.CONFLICT, f"{job} is not over. Wait for it, or cancel it first.")
         left = len(family.tasks) - family.removed
@@ -214,7 +222,7 @@ class Control:
             self._storage.stop_charging(owner, bundle.digest)
         return Affected(job, left)
 
-    def finish_sweeps(self) -> None:
+    def resume_sweeps(self) -> None:
         last = self._outbox.revocations.get(self._outbox.last_revocation)
         if last and last.kind is Revoked.JOB:
             user, job, account = cancellations.parse(last.name)
@@ -286,11 +294,11 @@ class Control:
             self._outbox.answer_early(answer)
 
     def _sweep_records(self, family: Family, sweep: Sweep) -> None:
-        for record in list(family.records.values()):
-            if isinstance(record, JobRecord):
-                self._change(family, record, sweep)
-        self._outbox.boundary()
-        self._jobs.amend(family, replace(family.submission, sweep=None))
+        def end() -> None:
+            self._outbox.boundary()
+            self._jobs.amend(family, replace(family.submission, sweep=None))
+
+        self._jobs.long_changes.begin(family, lambda record: self._change(family, record, sweep), end)
 
     def _change(self, family: Family, old: JobRecord, sweep: Sweep) -> int:
         if not _applies(sweep, old):

@@ -4,6 +4,7 @@ The submission keeps what was submitted, and beside it the edits, which cover it
 An array's records may take many batches. The first write says what is under way, so any leader finishes it.
 """
 
+from collections import Counter
 from collections.abc import Iterable
 
 from msgspec.structs import asdict, replace
@@ -18,7 +19,7 @@ from tidepool.broker.core.placement.directory import Directory
 from tidepool.model import limits
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import JobId, UserName
-from tidepool.model.job import FINAL_STATES, JobRecord, ResourceUse
+from tidepool.model.job import FINAL_STATES, JobRecord, JobState, ResourceUse
 from tidepool.model.spec import RESIZING, VM, Resources
 from tidepool.model.units import format_duration, format_size
 from tidepool.model.views import Affected, EditRequest
@@ -40,7 +41,7 @@ class Editor:
         self._old_brokers = old_brokers
 
     def edit(self, user: UserName, job: JobId, request: EditRequest) -> Affected:
-        family, record = self._jobs.owned(user, job)
+        family, record = self._jobs.to_change(user, job)
         is_task = record is not None and family.is_array
         counts = {record.state: 1} if record else family.counts
         count = sum(number for state, number in counts.items() if state not in FINAL_STATES)
@@ -54,7 +55,7 @@ class Editor:
         if record and _has_ended(record) and request.time_limit is not None:
             raise _conflict(f"{job} has ended, and only its results are still on their way")
         self._old_brokers.require_none("An edit")
-        self._check(family, [record] if record else self._examples(family), request)
+        self._check(family, [record] if record else self._jobs.examples(family), request)
         answer = Affected(job, count)
         self._outbox.boundary()
         if record and is_task:
@@ -69,31 +70,30 @@ class Editor:
         self._jobs.amend(family, replace(old, edits=edits, editing=request, limits=released))
         if self._outbox.answer_early:
             self._outbox.answer_early(answer)
-        self._finish(family, request)
+        self._edit_records(family, request)
         return answer
 
-    def finish_edits(self) -> None:
+    def resume_edits(self) -> None:
         for family in self._jobs.families.values():
             if family.submission.editing:
-                self._finish(family, family.submission.editing)
+                self._edit_records(family, family.submission.editing)
 
-    def _finish(self, family: Family, request: EditRequest) -> None:
-        for record in _unfinished(family):
-            new = _as_edited(record, request)
-            self._put(family, record, new if request.priority is None else replace(new, priority=None))
-        self._outbox.boundary()
-        self._jobs.amend(family, replace(family.submission, editing=None))
+    def _edit_records(self, family: Family, request: EditRequest) -> None:
+        def change(record: JobRecord) -> None:
+            if record.state not in FINAL_STATES:
+                new = _as_edited(record, request)
+                self._put(family, record, new if request.priority is None else replace(new, priority=None))
+
+        def end() -> None:
+            self._outbox.boundary()
+            self._jobs.amend(family, replace(family.submission, editing=None))
+
+        self._jobs.long_changes.begin(family, change, end)
 
     def _put(self, family: Family, old: JobRecord, new: JobRecord) -> None:
         if new != old:
             self._outbox.boundary()
             self._jobs.put(family, old, replace(new, version=old.version + 1))
-
-    def _examples(self, family: Family) -> list[JobRecord]:
-        """Of an array: its records, and one job that stands for the rest."""
-        has_rest = family.rest_count and family.submission.rest not in FINAL_STATES
-        one_of_rest = self._jobs.record(family, family.next_of_rest()) if has_rest else None
-        return [*_unfinished(family), *filter(None, [one_of_rest])]
 
     def _check(self, family: Family, records: Iterable[JobRecord], request: EditRequest) -> None:
         spec = family.submission.spec
@@ -107,17 +107,25 @@ class Editor:
             if (size := max(given, default=0)) > request.disk:
                 raise _invalid(f"Its files take {format_size(size)}, so it needs at least that much disk.")
         sizes: set[Resources] = set()
+        in_line: Counter[Resources] = Counter()  # as they are now
         for record in records:
             needs, time_limit = edited(record.needs, record.time_limit, request)
             if (needs, time_limit) != (record.needs, record.time_limit):
                 self._require_heeded(record)
             if needs != record.needs:
                 sizes.add(needs)
+                if record.state is JobState.QUEUED or (
+                    family.submission.is_waiting and record.state is JobState.HELD
+                ):
+                    in_line[record.needs] += 1
                 self._check_size(record, needs)
             if time_limit and time_limit != record.time_limit and time_limit <= (ran := self._ran(record)):
                 raise _conflict(f"{record.id} has already run for {format_duration(round(ran))}")
         for needs in sizes:
             require_offered(family.demand(needs), self._directory)
+        joining = {family.demand(edited(needs, None, request)[0]) for needs in in_line}
+        leaving = Counter({family.demand(needs): count for needs, count in in_line.items()})
+        self._jobs.require_kinds(family.submission.user, joining, leaving)
 
     def _check_size(self, record: JobRecord, needs: Resources) -> None:
         use = record.use or ResourceUse()
@@ -139,11 +147,6 @@ class Editor:
 
     def _ran(self, record: JobRecord) -> float:
         return self._histories.seconds_run(record) - record.shared_seconds
-
-
-def _unfinished(family: Family) -> list[JobRecord]:
-    records = family.records.values()
-    return [each for each in records if isinstance(each, JobRecord) and each.state not in FINAL_STATES]
 
 
 def _as_edited(record: JobRecord, request: EditRequest) -> JobRecord:

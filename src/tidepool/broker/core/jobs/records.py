@@ -3,7 +3,7 @@
 import bisect
 import re
 from collections import Counter, defaultdict
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence, Set
 from dataclasses import dataclass, field
 from itertools import islice
 
@@ -14,6 +14,7 @@ from tidepool.broker.core.accounts.footprint import Footprint, weight_of
 from tidepool.broker.core.jobs.archive import Archive
 from tidepool.broker.core.jobs.family import REST, Family, Volume, queue_place, stored_bytes
 from tidepool.broker.core.jobs.history import Histories
+from tidepool.broker.core.jobs.long_changes import LongChanges
 from tidepool.broker.core.jobs.throttle import Throttle
 from tidepool.broker.core.jobs.transitions import (
     CANCELLED_BY_OWNER,
@@ -25,6 +26,7 @@ from tidepool.broker.core.jobs.transitions import (
 from tidepool.broker.core.outbox import Outbox
 from tidepool.broker.core.placement.directory import Demand, tally
 from tidepool.broker.core.schema import LedgerRows, Submission, Table
+from tidepool.model import limits
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import (
     JOB_ID_PATTERN,
@@ -59,7 +61,8 @@ class Portfolio:
     inputs: Counter[Digest] = field(default_factory=Counter)  # how many submissions name each bundle
     borrowed: dict[Digest, Counter[UserName]] = field(default_factory=dict)  # likewise, by other owners
     stored_bytes: int = 0  # of output and results
-    waiting: dict[Demand, set[int]] = field(default_factory=dict)  # submissions that will join the queue
+    # The submissions and tasks that may join the queue with no request: after parents, or under `max_running`
+    waiting: dict[Demand, set[tuple[int, int]]] = field(default_factory=dict)
 
 
 def looked_after_by(record: JobRecord) -> CampusName | None:
@@ -105,6 +108,7 @@ class Jobs:
         self.to_tell: dict[int, Family] = {}  # have `notify`, and have changed since `notices` last looked
         self._throttles: dict[int, Throttle[Demand]] = {}  # of arrays with `max_running` and waiting jobs
         self._orphans: list[Iterator[JobId | Volume]] = []  # of removed submissions, still to be deleted
+        self.long_changes = LongChanges(queue, self._note_growth)
         self._load(ledger)
 
     def numbered(self, number: int) -> Family:
@@ -163,6 +167,35 @@ class Jobs:
             )
         return found
 
+    def to_change(self, user: UserName, job: JobId) -> tuple[Family, JobRecord | None]:
+        """As `owned`."""
+        found = self.owned(user, job)
+        self.long_changes.require_done(job)
+        return found
+
+    def require_kinds(
+        self, user: UserName, joining: Set[Demand], leaving: Counter[Demand] | None = None
+    ) -> None:
+        """Each dispatch looks at each kind. `leaving` counts the places that the same change gives up."""
+        queued, waiting = self._queue.kinds(user), self.portfolios[user].waiting
+        new = [kind for kind in joining if kind not in queued and kind not in waiting]
+        if not new or len(queued) + len(waiting) + len(new) <= limits.MAX_KINDS_PER_USER:
+            return
+        kinds = waiting.keys() | queued
+        for kind, count in (leaving or {}).items():
+            if (
+                kind not in joining
+                and len(self._queue.places(user, kind)) + len(waiting.get(kind, ())) <= count
+            ):
+                kinds.discard(kind)
+        if len(kinds) + len(new) > limits.MAX_KINDS_PER_USER:
+            raise TidepoolError(
+                Code.OVERLOADED,
+                f"Your queued jobs would ask for {len(kinds) + len(new):,} different sizes and labels, "
+                f"and the limit is {limits.MAX_KINDS_PER_USER:,}. Round the sizes up, or try again when "
+                "some have started.",
+            )
+
     def owned_job(self, user: UserName, job: JobId) -> tuple[Family, JobRecord]:
         family, record = self.owned(user, job)
         if record is None:
@@ -194,6 +227,12 @@ class Jobs:
             reason_code=code,
             last_epoch=floors.epoch,
         )
+
+    def examples(self, family: Family) -> list[JobRecord]:
+        """Of an array's jobs that are not over: its records, and one that stands for the rest."""
+        has_rest = family.rest_count and family.submission.rest not in FINAL_STATES
+        records = (*family.records.values(), self.record(family, family.next_of_rest()) if has_rest else None)
+        return [each for each in records if isinstance(each, JobRecord) and each.state not in FINAL_STATES]
 
     def was_removed(self, job: JobId) -> bool:
         """True only of an id that was issued and is gone."""
@@ -235,7 +274,8 @@ class Jobs:
             self._unpack(family, 0)
         old = family.submission
         records = family.records.items() if _turns_of(old) != _turns_of(submission) else ()
-        queued = [(task, x) for task, x in records if isinstance(x, JobRecord) and x.state is JobState.QUEUED]
+        states = (JobState.QUEUED, *[JobState.HELD] * (old.is_waiting != submission.is_waiting))
+        queued = [(task, x) for task, x in records if isinstance(x, JobRecord) and x.state in states]
         for change, family.submission in ((-1, old), (+1, submission)):
             self._count_rest(family, change)
             for task, waiting in queued:
@@ -439,6 +479,8 @@ class Jobs:
             self._count_state(family, family.submission.rest, change * count)
             if family.submission.rest is JobState.QUEUED:
                 self._line_up(family, family.demand(family.rest_limits[0]), REST, change)
+            elif family.submission.rest is JobState.HELD and family.submission.is_waiting:
+                self._note_waiting(family, family.demand(family.rest_limits[0]), REST, change)
 
     def _count_record(self, family: Family, task: int, record: JobRecord, change: int) -> None:
         family.recorded[record.state] = family.recorded.get(record.state, 0) + change
@@ -461,6 +503,8 @@ class Jobs:
                     self._queue.count_slots(record.user, change * slots_for(record.needs))
         elif record.state is JobState.QUEUED:
             self._line_up(family, family.demand(record.needs), task, change, record)
+        elif record.state is JobState.HELD and family.submission.is_waiting:
+            self._note_waiting(family, family.demand(record.needs), task, change)
         elif record.state in FINAL_STATES:
             self.archive.count(family, task, record.state, None, change)
 
@@ -474,19 +518,22 @@ class Jobs:
         family.stored_bytes += change
         self.portfolios[family.submission.user].stored_bytes += change
 
-    def _note_waiting(self, family: Family, demand: Demand, change: int) -> None:
+    def _note_growth(self) -> None:
+        self.queue_grew = True
+
+    def _note_waiting(self, family: Family, demand: Demand, task: int, change: int) -> None:
         waiting = self.portfolios[family.submission.user].waiting
-        numbers = waiting.setdefault(demand, set())
-        (numbers.add if change > 0 else numbers.discard)(family.number)
-        if not numbers:
+        places = waiting.setdefault(demand, set())
+        (places.add if change > 0 else places.discard)((family.number, task))
+        if not places:
             del waiting[demand]
 
     def _line_up(
         self, family: Family, demand: Demand, task: int, change: int, record: JobRecord | None = None
     ) -> None:
+        if family.submission.is_waiting or family.submission.max_running:
+            self._note_waiting(family, demand, task, change)
         if family.submission.is_waiting:
-            if task == REST:
-                self._note_waiting(family, demand, change)
             return
         # One that reads other jobs' results is not packed, or a new leader would not know to keep those.
         if task == REST and not (family.is_array or family.submission.gathered):

@@ -45,7 +45,8 @@ class Reservations:
         self._claims: dict[Claimant, _Claim] = {}
 
     def claimants(self) -> list[Claimant]:
-        return sorted(self._claims, key=lambda each: self._queue.rank(each.user))
+        awake = (each for each in self._claims if each.user not in self._queue.resting)
+        return sorted(awake, key=lambda each: self._queue.rank(each.user))
 
     def hosts_of(self, claimant: Claimant) -> list[HostName]:
         return self._claims[claimant].hosts if claimant in self._claims else []

@@ -1,0 +1,49 @@
+# No step of the leader is unbounded
+
+The leader has one loop. A step of 2 s deposes it, the client repeats its request to the next leader, and so one user can stop the pool for everyone.
+Independent testing at the stated limits found three such requests: [10502](bugs/10502-rerun-of-a-large-array-deposes-every-leader.md), [10503](bugs/10503-one-submission-stalls-the-leader.md) and [10504](bugs/10504-edits-pass-the-limit-on-sizes.md). The aim is 0.25 s.
+
+`python -m drills.bench.longest_step` drives the core alone. These are CPU seconds of the longest step, in single runs on a busy machine. They leave out the ledger's writes, which had made most of the 33 s that a `cancel` of 100,000 held jobs took.
+
+| Request | 0.6.0 | Now |
+|---|--:|--:|
+| submit: 64 folders, 64 data | 0.095 | 0.004 |
+| submit: 64 folders, 10,000 data | 8.298 | 0.002 |
+| submit: 10,000 parents, 1,000 inputs | 0.402 | 0.114 |
+| cancel 1: 1,000,000 jobs and a child | 0.082 | 0.001 |
+| rerun 1: the same | 5.644 | 0.079 |
+| cancel 2: 1,000,000 jobs and a child | 0.052 | 0.001 |
+| rerun 2: the same | 5.341 | 0.078 |
+| release: 100,000 jobs that each have a record | 1.785 | 0.247 |
+| edit --memory: 100,000 jobs that each have a record | 2.326 | 0.217 |
+| edit --priority: 100,000 jobs that each have a record | 1.847 | 1.827 |
+| hold: 100,000 jobs that each have a record | 1.765 | 0.075 |
+| cancel: 100,000 jobs that each have a record | 1.281 | 0.134 |
+| rerun: 100,000 jobs that each have a record | 0.263 | 0.085 |
+| remove: 100,000 jobs that each have a record | 0.026 | 0.025 |
+
+## Sets of tasks
+
+| Option | Verdict |
+|---|---|
+| Ranges | Best for a cancelled array, and worst where every other job has failed: half a million ranges, in Python. |
+| A bitmap of each state, kept up to date | No pass over the records. But four places write records, and each lone rerun of a large array would hold five bitmaps of 125 KB. |
+| The bits of one number, worked out when asked for | **Chosen.** It has no state to keep right, and the stored bitmap already is that number. It costs one pass over the records that exist. |
+
+## Changes in slices
+
+A hold, release, cancellation or edit of an array already said in its first write what was under way, so that another leader could finish it. But both did all of it in one step, and other users' writes queued behind its 250 transactions.
+It now takes 1,000 records for each commit. What could go wrong meanwhile, and what prevents it:
+
+| Danger | Rule |
+|---|---|
+| A cancelled job saves or ends | Jobs that have a slot change in the first step, as before. |
+| A cancelled job starts | Its owner gets no turn until the change is done. Taking only that array out of the queue would itself be a pass over all of it. |
+| A second change overtakes the first | It is answered `unavailable`, and clients repeat that. |
+| `status` shows half of it to the one who asked | The answer waits for the last slice, for up to 20 s. |
+
+## Not yet bounded
+
+- A new priority or `max_running`, and the end of a wait for parents, move every queued record's place in one step.
+- The first step still reads each record once, and changes every job that has a slot: about 20 µs each.
+- A dispatch looks at each of a user's 1,000 kinds for each job, and the controller's scans and the collection of garbage were not touched.
