@@ -16,8 +16,9 @@ from collections.abc import Container
 from contextlib import suppress
 from functools import partial
 from itertools import chain, repeat
+from operator import is_
 from pathlib import Path, PurePath
-from stat import S_ISDIR, S_ISLNK, S_ISUID
+from stat import S_ISDIR, S_ISLNK, S_ISUID, S_IWUSR
 from types import FunctionType
 from typing import Any, NamedTuple
 from urllib.parse import quote, unquote
@@ -130,12 +131,18 @@ class _Submitter:
         for module, variables in told["variables"].items():
             mine = scope if module == SNAKEFILE else getattr(sys.modules.get(module), "__dict__", {})
             for name, pickled in variables.items():
-                if isinstance(pickled, dict):
-                    self._loaded(mine.get(name), pickled)
-                else:
+                if isinstance(pickled, bytes):
                     mine[name] = self._loaded_once(mine.get(name), pickled)
-        if job.threads == told["threads"]:
-            job._resources = type(job.resources)(fromdict=dict(job.resources.items()) | told["resources"])
+                elif name in mine:
+                    mine[name] = self._loaded(mine[name], pickled)
+        resources = told["resources"]
+        if job.threads != told["threads"]:  # what follows from them is worked out again, from those variables
+            threads, job._resources = job.threads, None
+            resources = {
+                name: each for name, each in resources.items() if name not in told["threaded_resources"]
+            }
+            resources["_cores"] = threads
+        job._resources = type(job.resources)(fromdict=dict(job.resources.items()) | resources)
         job._params = None  # they may follow from all those
         values, places = told["params"]
         if job.threads != told["threads"]:
@@ -197,7 +204,17 @@ class _Submitter:
             self._made[key] = own, self._loaded(own, pickled)
         return self._made[key][1]
 
-    def _loaded(self, own: Any, pickled: bytes | dict[Any, Any] | None) -> object:
+    def _loaded(self, own: Any, pickled: bytes | dict[Any, Any] | list[Any] | None) -> object:
+        if isinstance(pickled, list):
+            if not isinstance(own, list | tuple) or len(own) != len(pickled):
+                raise ValueError(
+                    f"In its job, the Snakefile makes {own!r:.200} otherwise, and that cannot be sent. "
+                    "Declare the variables that it reads in `envvars`, and the files as inputs."
+                )
+            items = list(map(self._loaded, own, pickled))
+            if isinstance(own, list):
+                own[:] = items
+            return own if all(map(is_, own, items)) else getattr(own, "_make", type(own))(items)
         if not isinstance(pickled, bytes):
             for key, part in pickled.items() if pickled and own is not None else ():
                 parts = bound_values(own) if isinstance(own, FunctionType | partial) else own
@@ -388,6 +405,10 @@ def main() -> None:
     exec(plan["sent_files"], scope := dict[str, Any]())
     if is_first := not (changes := Path(CHANGES)).exists():  # or it is for one rule of a group
         changes.write_text("{}")
+        for path, text in plan["code"].items():
+            if (file := Path(path)).read_bytes() != text:  # it has been edited since Snakemake read it
+                file.chmod(file.stat().st_mode | S_IWUSR)
+                file.write_bytes(text)
     before = _survey_all(plan["mounts"])
     sent = (path for path, each in before.items() if each.mode and not _is_blank(each, plan["mark"]))
     files, include = scope["SentFiles"](folders[0], sent), Workflow.include

@@ -38,7 +38,7 @@ class Note:
         software = {n: contents.as_software(each) for n, each in bundles.items() if isinstance(each, Bundle)}
         sent = {name: _content(each) for name, each in inputs.items() if name not in _OF_ONE_RUN}
         given = files.work, sent, software, spec.env, set(spec.results), set(spec.campuses)
-        self._path = FOLDER.absolute() / _digest(set(map(str, files.made)))
+        self._path = FOLDER.absolute() / _digest(files.name)
         self.mark = (
             f"{self._path.name} {_digest(given)}"  # in the job's variables, as ids repeat across pools
         )

@@ -14,7 +14,7 @@ from enum import EnumMeta
 from functools import cache, partial
 from itertools import chain, repeat
 from pathlib import Path, PurePath
-from types import CodeType, FunctionType, ModuleType, SimpleNamespace
+from types import CodeType, FunctionType, MethodType, ModuleType, SimpleNamespace
 from typing import Any
 
 from snakemake_executor_plugin_tidepool.in_job import SNAKEFILE, bound_values, fixed_facts
@@ -36,10 +36,18 @@ def values_of(job: Any, made: set[Path], pickled: Pickling | None = None) -> dic
     scope, pickled = job.rule.run_func.__globals__, pickled or _pickled
     is_early = any(is_in(file, made) for file in job.input)
     given = list(zip(job.params, chain(job.rule.params, repeat(None)), strict=False))
-    params = [None if is_early and _takes(how, "input") else pickled(value, scope) for value, how in given]
-    left = [how for (_, how), sent in zip(given, params, strict=True) if sent is None]
+    params = [
+        None
+        if is_early and _takes(how, "input")
+        else pickled(value, scope) or _whole_or_in_parts(value, scope, set(), pickled)
+        for value, how in given
+    ]
+    ways = {name: each._evaluator for name, each in job.rule.resources.items()}
+    # The job may work these out again, but only what they came to tells one run's work from another's.
+    again = [*job.rule.params, *ways.values()] if pickled is _pickled else []
+    again += (pair for pair, sent in zip(given, params, strict=True) if not isinstance(sent, bytes))
     variables: dict[str, dict[str, object]] = {}
-    for own, name in _variables_of(job, job.rule.params if pickled is _pickled else left):
+    for own, name in _variables_of(job, again):
         if sent := _whole_or_in_parts(own[name], scope, set(), pickled):
             variables.setdefault(SNAKEFILE if own is scope else own["__name__"], {})[name] = sent
     files = {"input": job.input, "output": job.output, "log": job.log}
@@ -57,6 +65,7 @@ def values_of(job: Any, made: set[Path], pickled: Pickling | None = None) -> dic
         "resources": resources,
         "threads": job.threads,
         "threaded": [at for at, given in enumerate(job.rule.params) if _takes(given, "threads", "resources")],
+        "threaded_resources": sorted(name for name, how in ways.items() if _takes(how, "threads")),
         "command": job.rule.shellcmd and str(job.rule.shellcmd),
         "shell": {name: getattr(shell, name) for name in ("_process_prefix", "_process_suffix")},
     }
@@ -95,11 +104,11 @@ def _whole_or_in_parts(value: Any, scope: dict[str, Any], seen: set[int], pickle
         # A flag in a closure may say that a connection there is open.
         is_whole = all(part is not None or inspect.isroutine(bound[key]) for key, part in sent.items())
         return {key: part for key, part in sent.items() if part and (is_whole or key[0] != "__closure__")}
+    if isinstance(value, list | tuple) and id(value) not in seen:
+        items = [_whole_or_in_parts(each, scope, seen | {id(value)}, pickled) for each in value]
+        return items if any(items) or all(map(callable, value)) else None  # such as open files
     kind = value if isinstance(value, type) else type(value)
-    is_own = _is_own(getattr(sys.modules.get(kind.__module__), "__dict__", {}))
-    is_own |= kind in (SimpleNamespace, Namespace) or (
-        scope.get(kind.__name__) is kind and _is_the_snakefiles(kind)
-    )
+    is_own = _is_a_class_of_its_own(kind, scope)
     if id(value) in seen or isinstance(kind, EnumMeta) or not (is_own or isinstance(value, dict)):
         return None
     seen.add(id(value))
@@ -116,9 +125,10 @@ def _variables_of(job: Any, params: Iterable[object]) -> Iterator[tuple[dict[str
     """Those that its code or `params` may name, in the Snakefile and in the workflow's own modules."""
     scope = job.rule.run_func.__globals__
     scopes, words, seen = {id(scope): scope}, set[str](), set[tuple[int, str]]()
+    met: dict[int, object] = {}
     reached = [job.rule.run_func, *params]
     while reached:
-        for value in reached:
+        for value in _with_what_they_hold(reached, scope, met):
             if isinstance(value, ModuleType) and _is_own(vars(value)):
                 scopes[id(vars(value))] = vars(value)
             for function in _functions_in(value):
@@ -131,6 +141,33 @@ def _variables_of(job: Any, params: Iterable[object]) -> Iterator[tuple[dict[str
         seen |= new
         reached = [scopes[key][name] for key, name in new]
     return ((scopes[key], name) for key, name in sorted(seen, key=lambda each: each[1]))
+
+
+def _with_what_they_hold(
+    values: list[Any], scope: dict[str, Any], met: dict[int, object]
+) -> Iterator[object]:
+    """Code may be in a table, a `partial`, a decorator's closure or an object of the workflow's own."""
+    for value in values:
+        if type(value) in (str, bytes, int, float, bool) or id(value) in met:
+            continue
+        yield met.setdefault(id(value), value)
+        kind = type(value)
+        if isinstance(value, dict | list | tuple | set | frozenset):
+            values += value.values() if isinstance(value, dict) else value
+        elif isinstance(value, partial):
+            values += (value.func, *bound_values(value).values())
+        elif isinstance(value, FunctionType):
+            values += (*bound_values(value).values(), *vars(value).values())
+        elif isinstance(value, MethodType):
+            values += (value.__func__, value.__self__)
+        elif _is_a_class_of_its_own(value if isinstance(value, type) else kind, scope):
+            values += (kind, *getattr(value, "__dict__", {}).values())
+
+
+def _is_a_class_of_its_own(kind: type, scope: dict[str, Any]) -> bool:
+    is_the_snakefiles = scope.get(kind.__name__) is kind and _is_the_snakefiles(kind)
+    module = getattr(sys.modules.get(kind.__module__), "__dict__", {})
+    return is_the_snakefiles or kind in (SimpleNamespace, Namespace) or _is_own(module)
 
 
 def _functions_in(value: object) -> Iterator[FunctionType]:
@@ -246,7 +283,7 @@ class _Pickler(pickle.Pickler):
         if isinstance(value, Path):  # whose module differs between versions of Python
             return eval, (f"__import__('pathlib').Path({str(value)!r})",)
         is_snakemakes = (
-            type(value).__module__.startswith("snakemake") and id(type(value)) not in self._classes
+            str(type(value).__module__).startswith("snakemake") and id(type(value)) not in self._classes
         )
         if is_snakemakes and not isinstance(value, list):
             if isinstance(value, str):
@@ -272,3 +309,22 @@ class _Canonical(_Pickler):
             inner.dump(each)
             items.append(inner._file.getvalue())
         return type(value).__name__, sorted(items), list(getattr(value, "__dict__", {}).items())
+
+
+def code_as_read(workflow: Any) -> dict[str, bytes]:
+    """Its Snakefiles, scripts and own modules, by real path. A later edit must not reach this run."""
+    from snakemake.sourcecache import LocalSourceFile
+
+    modules = (getattr(each, "__dict__", {}) for each in list(sys.modules.values()))
+    paths = [each["__file__"] for each in modules if _is_own(each)]
+    paths += filter(None, map(script_of, workflow.rules))
+    found = {os.path.realpath(each): Path(each).read_bytes() for each in filter(os.path.isfile, paths)}
+    for source in (each for each in workflow.included if isinstance(each, LocalSourceFile)):
+        with workflow.sourcecache.open(source, "rb") as reader:
+            found[os.path.realpath(source.get_path_or_uri(secret_free=True))] = reader.read()
+    return found
+
+
+def script_of(rule: Any) -> str:
+    name = rule.script or rule.notebook
+    return os.path.join(str(rule.basedir), name) if name else ""

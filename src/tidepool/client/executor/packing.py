@@ -7,16 +7,18 @@ import sys
 from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
+from itertools import islice
 from pathlib import Path
 from types import FunctionType, ModuleType
 from typing import Any
 
 from tidepool.client.executor.job.graph import CACHED, Graph, Reading, in_libraries
-from tidepool.client.executor.job.parcel import Imports, Parcel, State, Variable
+from tidepool.client.executor.job.parcel import Imports, Parcel, Source, State, Variable
 from tidepool.client.executor.own_modules import OwnModules, imports_of_file
 from tidepool.client.executor.pickler import Arguments, Pickler, optional
 from tidepool.client.executor.settings import generator_settings, library_settings
 
+MOST_NAMES = 1000
 SMALL_BYTES = 16 << 10  # a value that also travels alone, in case the statement that makes it fails
 
 
@@ -78,7 +80,7 @@ class _Packing:
         # The last goes first, as each variable must bring those of its objects that later ones name.
         states = [self._state(*each) for each in reversed(owners)][::-1]
         classes = Pickler(own).pickled([optional(each) for each in self._classes.values()])
-        imports = Imports(self.sources, imported, self._small_values, os.getcwd())
+        imports = Imports(self.sources, imported, self._small_values, os.getcwd(), _beside(self.sources))
         self.parcel = pickle.dumps(Parcel(imports, classes, states, function))
 
     def further_modules(self) -> set[str]:
@@ -111,6 +113,18 @@ class _Packing:
         self._reached.update(pickler.modules)
         self._classes |= pickler.bare
         return pickled
+
+
+def _beside(sources: dict[str, Source]) -> dict[str, list[str] | None]:
+    files, found = {each.file for each in sources.values() if each.file}, dict[str, list[str] | None]()
+    for folder in sorted(set(map(os.path.dirname, files))):
+        with suppress(OSError), os.scandir(folder) as entries:
+            seen = list(islice(entries, MOST_NAMES))
+            names = sorted(
+                each.name for each in seen if each.path not in files and each.name != "__pycache__"
+            )
+            found[folder] = names if len(seen) < MOST_NAMES else None
+    return found
 
 
 def _with_definitions(pickler: Pickler, value: object) -> bytes:

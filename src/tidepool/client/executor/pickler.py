@@ -229,7 +229,11 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
     def _reached_by_name(self, function: FunctionType) -> dict[str, object]:
         """The script's variables that it may look up, as pandas does for `@name` in a query."""
         code, scope = function.__code__, dict(function.__globals__)
-        names = scope if _BY_NAME & names_in(code, "LOAD_GLOBAL") else re.findall(r"@(\w+)", texts_in(code))
+        used, script = names_in(code, "LOAD_GLOBAL"), sys.modules["__main__"]
+        may_find_it = bool({"modules", "import_module"} & names_in(code) or "__import__" in used)
+        has_it = "__main__" in imports_in(code) or any(scope.get(name) is script for name in used)
+        has_it |= may_find_it and ("__name__" in used or "__main__" in texts_in(code))
+        names = scope if has_it or _BY_NAME & used else re.findall(r"@(\w+)", texts_in(code))
         known = (name for name in names if name in scope and not name.startswith("__"))
         return {name: optional(scope[name]) for name in known if self._can_send(scope[name])}
 

@@ -24,7 +24,11 @@ _ATOMS = {str, bytes, int, float, complex, bool, type(None)}
 # Where Python keeps a dataclass's defaults and an enum's values.
 _HOLD_VALUES = "__dataclass_fields__", "_value_", "_unhashable_values_", "_unhashable_values_map_"
 _OF_MODULES = "name doc package loader spec file cached path builtins warningregistry annotations annotate"
-_PYTHONS = {f"__{name}__" for name in (*_OF_MODULES.split(), "conditional_annotations", "objclass")}
+_PYTHONS = {
+    f"__{name}__"
+    for name in (*_OF_MODULES.split(), "conditional_annotations", "objclass", "module", "firstlineno")
+}
+_PLAIN = str, int, float, bool  # libraries keep other things in a class, under such names
 _SLOTS = "member_descriptor", "getset_descriptor", "_tuplegetter"
 _MARSHAL_VERSION = 2  # the last that writes equal values alike, whether or not they are one object
 
@@ -51,7 +55,10 @@ def variables_of(owner: Any) -> dict[str, object]:
     package = vars(owner).get("__name__")
     for name, value in list(vars(owner).items()):
         is_code = type(value) in (FunctionType, staticmethod, classmethod, property, CACHED)
-        is_machinery = name in _PYTHONS or (isinstance(owner, type) and name[:2] == name[-2:] == "__")
+        is_machinery = name in _PYTHONS
+        is_machinery |= (
+            isinstance(owner, type) and name[:2] == name[-2:] == "__" and type(value) not in _PLAIN
+        )
         is_machinery |= isinstance(owner, Enum | EnumMeta) and name[0] == name[-1] == "_"
         is_machinery |= (isinstance(owner, EnumMeta) and name[0] == "_") or name == "_abc_impl"
         is_machinery |= isinstance(owner, type) and type(value).__name__ in _SLOTS

@@ -4,32 +4,96 @@ import __future__
 
 import ast
 import os
+import pkgutil
 import sys
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from importlib import import_module
 from importlib.abc import Loader
-from importlib.machinery import ModuleSpec
+from importlib.machinery import (
+    EXTENSION_SUFFIXES,
+    ExtensionFileLoader,
+    FileFinder,
+    ModuleSpec,
+    SourceFileLoader,
+)
 from pathlib import PurePath
 from types import ModuleType
 from typing import Any
 
 from ...sent_files import SentFiles
 from .generators import SeededGenerators
-from .lacking import Lacking, is_stand_in, stand_in
+from .lacking import Lacking, fatal_uses, is_stand_in, stand_in
 from .parcel import Imports
 from .unpickling import loads
 
+_NOT_HERE = "The job has no {}. Put it in `inputs`, and name it by a relative path."
+_LOOKS = {"open", "os.listdir", "os.scandir", "sqlite3.connect"}
 _SEARCHES = {"glob.glob", "os.walk", "pathlib.Path.glob", "pathlib.Path.rglob"}
+
+
+class _Folder:
+    """A package's, so that `pkgutil` finds the modules that came as texts."""
+
+    def __init__(self, path: str, sent: dict[str, bool]) -> None:
+        self._sent, self._finder = (
+            sent,
+            FileFinder(path, (ExtensionFileLoader, EXTENSION_SUFFIXES), (SourceFileLoader, [".py"])),
+        )
+
+    def find_spec(self, name: str, target: ModuleType | None = None) -> ModuleSpec | None:
+        return self._finder.find_spec(name, target)
+
+    def iter_modules(self, prefix: str = "") -> list[tuple[str, bool]]:
+        found = dict(vars(pkgutil)["iter_importer_modules"](self._finder)) | self._sent
+        return [(prefix + name, found[name]) for name in sorted(found)]
 
 
 class Importer(Loader):
     def __init__(self, imports: Imports, generators: SeededGenerators) -> None:
-        self._sources, self._imported, self._small_values, self._home = imports
+        self._sources, self._imported, self._small_values, self._home, self._beside = imports
         self._generators, self._files = generators, SentFiles(os.getcwd())
         self._borrowed: dict[tuple[str, str], bytes | None] = {}  # the small values that an import wanted
         sys.meta_path.insert(0, self)
         sys.addaudithook(self._on_event)
+        self._is_watching = False
+
+    def watch(self, beside: dict[str, list[str] | None]) -> None:
+        """From now on a look at a file beside a module fails the call, which might go on without it.
+
+        What an import made of one has been compared with the caller's.
+        """
+
+        def stat(path: Any, *more: Any, **options: Any) -> Any:
+            try:
+                return real(path, *more, **options)
+            except FileNotFoundError:
+                if sys._getframe(1).f_back.f_code.co_name != "resolve":  # type: ignore[union-attr]
+                    self._require_not_at_home(path)
+                raise
+
+        self._beside, real = beside, os.stat
+        if beside and not self._is_watching:
+            for functions in (os.supports_fd, os.supports_dir_fd, os.supports_follow_symlinks):
+                functions.add(stat)
+            os.stat, self._is_watching = stat, True
+
+    def _require_not_at_home(self, given: object) -> None:
+        if (
+            not isinstance(given, str | PurePath)
+            or not (path := PurePath(os.path.normpath(given))).is_absolute()
+        ):
+            return
+        is_code = "__pycache__" in path.parts or any(
+            str(path) == each.file for each in self._sources.values()
+        )
+        for folder in (each for each in path.parents if str(each) in self._beside and not is_code):
+            names = self._beside[str(folder)]
+            is_at_home = names is None or path.parts[len(folder.parts)] in names
+            if is_at_home and not os.access(path, os.F_OK) and not os.access(folder, os.F_OK):
+                fatal_uses.append(_NOT_HERE.format(path))
+                raise Lacking(fatal_uses[-1])
+            return
 
     def import_all(self) -> None:
         for name in self._imported:
@@ -42,12 +106,14 @@ class Importer(Loader):
 
     def _on_event(self, event: str, arguments: tuple[Any, ...]) -> None:
         """A search of a folder that only the caller has would find nothing, and raise nothing."""
+        if event in _LOOKS and self._is_watching:
+            self._require_not_at_home(arguments[0])
         if event in _SEARCHES and isinstance(arguments[0], str | PurePath):
             path, home = PurePath(arguments[0]), PurePath(self._home)
             top = PurePath(*path.parts[: len(home.parts) + 1])  # which may be there as `software`
             is_here = os.access(home, os.W_OK) or (top != home and os.path.exists(top))
             if path.is_relative_to(home) and home.name and not is_here:
-                raise Lacking(f"The job has no {path}. Put it in `inputs`, and name it by a relative path.")
+                raise Lacking(_NOT_HERE.format(path))
 
     def find_spec(self, name: str, path: object = None, target: object = None) -> ModuleSpec | None:
         if name not in self._sources:
@@ -55,7 +121,14 @@ class Importer(Loader):
         spec = ModuleSpec(name, self, origin=self._sources[name].file)
         spec.has_location = bool(spec.origin)
         if self._sources[name].is_package:  # its compiled parts may be among the job's inputs
-            spec.submodule_search_locations = [os.path.abspath(name.replace(".", "/"))]
+            spec.submodule_search_locations = [here := os.path.abspath(name.replace(".", "/"))]
+            inner = {
+                n.rpartition(".")[2]: s.is_package
+                for n, s in self._sources.items()
+                if n.rpartition(".")[0] == name
+            }
+            for folder in filter(None, (here, os.path.dirname(spec.origin or ""))):
+                sys.path_importer_cache[folder] = _Folder(here, inner)
         return spec
 
     def exec_module(self, module: ModuleType) -> None:

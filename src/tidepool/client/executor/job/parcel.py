@@ -16,6 +16,7 @@ class Imports(NamedTuple):
     imported: list[str]  # those that the caller has imported, in order
     small_values: dict[tuple[str, str], bytes]  # by module and name, in case what makes one fails in the job
     home: str  # the caller's folder
+    beside: dict[str, list[str] | None]  # the other names in each module's folder, unless they are many
 
 
 class Variable(NamedTuple):
