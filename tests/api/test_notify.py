@@ -1,5 +1,6 @@
 """A real broker sends to a real mail server and a real webhook."""
 
+import asyncio
 import datetime
 import email
 import email.policy
@@ -12,7 +13,7 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
 from aiosmtpd.controller import Controller
-from aiosmtpd.smtp import AuthResult
+from aiosmtpd.smtp import SMTP, AuthResult
 from cryptography import x509
 from cryptography.hazmat.primitives import serialization
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
@@ -120,6 +121,24 @@ async def test_a_password_goes_only_to_a_server_that_is_trusted(
     monkeypatch.setenv("SSL_CERT_FILE", str(pem))
     assert await notifier.send(Channel.MAIL, destinations, [delivery]) == [""]
     assert logins == [b"secret"] and mailbox.get_nowait()[0] == ["ada@example.edu"]
+
+
+async def test_a_slow_server_gets_a_message_once(mail_server, monkeypatch):
+    """The server is slower than the wait for a connection, and than a round."""
+
+    async def slowly(server, argument):
+        await asyncio.sleep(1.5)
+        await take(server, argument)
+
+    take = SMTP.smtp_DATA
+    monkeypatch.setattr(SMTP, "smtp_DATA", slowly)
+    for name in "CONNECT_SECONDS", "ROUND_SECONDS":
+        monkeypatch.setattr(notifier, name, 1)
+    mailbox = mail_server(address := free_address())
+    delivery = Delivery("", Notice("1", "test", "ada", 0.0, "A test"), "ada@example.edu")
+    destinations = Destinations(f"smtp://{address}", "pool@example.edu")
+    assert await notifier.send(Channel.MAIL, destinations, [delivery] * 3) == [""]
+    assert mailbox.qsize() == 1
 
 
 def _certified(folder, host):

@@ -4,7 +4,10 @@ import asyncio
 import logging
 import smtplib
 import ssl
+import threading
+import time
 from collections.abc import Sequence
+from concurrent.futures import Future
 from contextlib import closing, suppress
 from email.message import EmailMessage
 from email.utils import formatdate
@@ -22,7 +25,9 @@ from tidepool.model.notices import SMTP_PORTS, STARTTLS, TLS, Channel, Destinati
 
 LOOK_SECONDS = 0.5
 REST_SECONDS = 5.0  # after a round in which nothing could be sent
-ANSWER_SECONDS = 20.0
+CONNECT_SECONDS = 20.0
+ANSWER_SECONDS = 600.0  # as RFC 5321 asks, since a message that is given up on may still be delivered
+ROUND_SECONDS = 20.0  # after which what has been sent is recorded, or another leader would send it again
 AT_ONCE = {Channel.MAIL: 50, Channel.WEBHOOK: 8}  # on one connection; side by side
 MAX_TROUBLE_CHARACTERS = 300
 
@@ -43,7 +48,7 @@ async def keep_sending(leadership: Leadership, channel: Channel) -> NoReturn:
             if deliveries:
                 await commit_loop.committed()  # rule 9
                 troubles = await send(channel, destinations, deliveries)
-                outcomes = list(zip(deliveries, troubles, strict=True))
+                outcomes = list(zip(deliveries, troubles, strict=False))
                 await commit_loop.call(lambda core: core.notices.settle(channel, outcomes))  # noqa: B023
                 if trouble := next(filter(None, troubles), ""):
                     log.warning("A message was not sent by %s, and will be tried again: %s", channel, trouble)
@@ -52,10 +57,21 @@ async def keep_sending(leadership: Leadership, channel: Channel) -> NoReturn:
 
 
 async def send(channel: Channel, destinations: Destinations, deliveries: Sequence[Delivery]) -> list[str]:
-    """For each, why it failed, or nothing."""
+    """For each of the first so many, why it failed, or nothing."""
     if channel is Channel.MAIL:
-        return await asyncio.to_thread(_mail, destinations, deliveries)
-    async with aiohttp.ClientSession(timeout=aiohttp.ClientTimeout(total=ANSWER_SECONDS)) as session:
+        sent = Future[list[str]]()
+        sent.set_running_or_notify_cancel()
+
+        def mail() -> None:
+            try:
+                sent.set_result(_mail(destinations, deliveries))
+            except Exception as error:
+                sent.set_exception(error)
+
+        threading.Thread(target=mail, daemon=True).start()  # for which a broker that stops does not wait
+        return await asyncio.wrap_future(sent)
+    timeout = aiohttp.ClientTimeout(total=ANSWER_SECONDS, connect=CONNECT_SECONDS)
+    async with aiohttp.ClientSession(timeout=timeout) as session:
         return await asyncio.gather(*(_post(session, destinations.webhook, x.notice) for x in deliveries))
 
 
@@ -78,9 +94,16 @@ def _mail(destinations: Destinations, deliveries: Sequence[Delivery]) -> list[st
                 server.starttls(context=ssl.create_default_context())
             if destinations.login:
                 server.login(destinations.login, destinations.password)
+            assert server.sock
+            (link := server.sock).settimeout(ANSWER_SECONDS)
+            began = time.monotonic()
             for _, notice, address in deliveries:
                 troubles.append(_hand_over(server, destinations.sender, address, notice))
-            server.quit()
+                if time.monotonic() > began + ROUND_SECONDS:
+                    break
+            with suppress(OSError):
+                link.settimeout(CONNECT_SECONDS)
+                server.quit()
     except (OSError, ValueError) as error:  # as are those of smtplib and ssl
         troubles += [_words(error)] * (len(deliveries) - len(troubles))
     return troubles
@@ -90,8 +113,8 @@ def _dial(url: str) -> smtplib.SMTP:
     parts = urlsplit(url)
     host, port = parts.hostname or "", parts.port or SMTP_PORTS[parts.scheme]
     if parts.scheme == TLS:
-        return smtplib.SMTP_SSL(host, port, timeout=ANSWER_SECONDS, context=ssl.create_default_context())
-    return smtplib.SMTP(host, port, timeout=ANSWER_SECONDS)
+        return smtplib.SMTP_SSL(host, port, timeout=CONNECT_SECONDS, context=ssl.create_default_context())
+    return smtplib.SMTP(host, port, timeout=CONNECT_SECONDS)
 
 
 def _hand_over(server: smtplib.SMTP, sender: str, address: str, notice: Notice) -> str:

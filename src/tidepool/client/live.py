@@ -1,10 +1,14 @@
 """Seeing into a running job. Its host answers, and nothing that it shows is committed."""
 
+import heapq
 import posixpath
 import time
 from collections.abc import Callable, Iterator
+from contextlib import suppress
 from pathlib import PurePath
 from urllib.parse import urlencode
+
+from msgspec.structs import replace
 
 from tidepool.client.calls import Caller
 from tidepool.client.transport import FOREVER, Transport
@@ -29,6 +33,8 @@ RETRY_SECONDS = 0.25
 POLL_SECONDS = 0.5
 QUIET_SECONDS = 3.0  # before a wait is worth a word
 REMEMBERED_BYTES = 1 << 20
+SMALL_BYTES = 16 << 10  # of a file that is read whole at each look
+RENAMED_TRIED = 4
 OVERLAP_BYTES = 1024  # read again at each look, to see that the file has only grown
 
 _TOO_FAR = f"Only the last {format_size(MAX_LINES_BYTES)} were searched for the lines."
@@ -86,15 +92,19 @@ class Follower:
         self._call, self._transport, self._job, self._note = call, transport, job, on_note
         self._path, self._first = _as_text(path), _first_query(path, lines)
         self._query = self._first
-        self._epoch = 0
+        self._last: FilePart | None = None
         self._start: int | None = None  # in the file, of `_given`
         self._given = bytearray()
         self._checked = 0  # how much of that the file is known to have
+        self._ahead: tuple[int, bytearray] | None = None  # given, from beyond where a restore put the file
         self._is_restored = False  # since it last gave anything
-        self._ends_a_line = True
+        self._seeks_a_line = False  # the start of the one that has the byte at `_start`
+        self._is_at_end, self._ends_a_line = False, True
 
     def __iter__(self) -> Iterator[bytes]:
         while part := self._next_part():
+            if (last := self._last) and last.epoch == part.epoch and last.identity != part.identity:
+                yield from self._rest_of_renamed(last)
             yield from self._take(part)
             time.sleep(part.ask_again_in)
         yield from self._rest()
@@ -109,13 +119,15 @@ class Follower:
                 is_stopped = error.subcode == Subcode.NOT_RUNNING
                 if not (is_stopped or _passes(error) or error.subcode == Subcode.NO_FILE):
                     raise
-                why = error.message
+                why, is_to_come = error.message, error.subcode == Subcode.NO_FILE
             if is_stopped:
                 view = self._call(routes.STATUS, BRIEF_STATUS, self._job, patience=FOREVER)
                 if view.is_over:
                     return None
-                why = f"Job {view.id} is {view.state}."
-            if why != said and (not self._epoch or time.monotonic() > began + QUIET_SECONDS):
+                why, is_to_come = f"Job {view.id} is {view.state}.", not view.epoch
+            if is_to_come and not self._last:  # so all of it will be new
+                self._query = FileQuery(self._path, 0)
+            if why != said and (not self._last or time.monotonic() > began + QUIET_SECONDS):
                 self._note(f"{why} Waiting.")
                 said = why
             if is_stopped and view.state != BRIEF_STATUS.state:
@@ -125,50 +137,104 @@ class Follower:
                 time.sleep(POLL_SECONDS)
 
     def _take(self, part: FilePart) -> Iterator[bytes]:
-        if self._epoch not in (0, part.epoch):
+        last, self._last, self._is_at_end = self._last, part, False
+        if last and last.epoch != part.epoch:
             self._note(f"Job {self._job} was restored, so the file went back to how it was saved.")
             self._checked, self._is_restored = 0, True
-        self._epoch = part.epoch
-        if self._start is None:
-            self._start = part.offset
-            if part.is_cut:
-                self._note(_TOO_FAR)
+        elif last and (
+            last.identity != part.identity or (last.change != part.change and part.size <= last.size)
+        ):
+            self._checked = 0
+        if self._start is None or self._seeks_a_line:
+            self._begin(part)
+        assert self._start is not None
         at = part.offset - self._start
-        known = bytes(self._given[at : at + len(part.data)])
+        known = bytes(self._given[max(at, 0) : at + len(part.data)])
         same = _length_in_common(known, part.data)
-        if not at <= self._checked <= at + same or (self._checked and part.size < self._start):
+        if not 0 <= at <= self._checked <= at + same or (self._checked and part.size < self._start):
             self._checked = 0
         elif same < len(known) or part.size < self._start:
             yield from self._go_back(self._given.rfind(b"\n", 0, at + same) + 1, part.size)
-            if self._start is None:
+            if self._start is None or self._seeks_a_line:
                 return
         else:
-            self._checked = at + len(part.data)
-            if new := part.data[same:]:
-                yield new
-                self._given += new
-                self._is_restored, self._ends_a_line = False, new.endswith(b"\n")
-            excess = min(max(len(self._given) - REMEMBERED_BYTES, 0), self._checked)
-            del self._given[:excess]
-            self._start, self._checked = self._start + excess, self._checked - excess
-        self._query = FileQuery(self._path, self._start + max(self._checked - OVERLAP_BYTES, 0))
+            yield from self._gain(part, at, same)
+        is_small = self._start + self._checked <= SMALL_BYTES and self._is_at_end
+        self._query = FileQuery(
+            self._path, self._start + max(self._checked - OVERLAP_BYTES, 0) * (not is_small)
+        )
+
+    def _begin(self, part: FilePart) -> None:
+        if part.is_cut:
+            self._note(_TOO_FAR)
+        if self._seeks_a_line and self._start is not None:
+            self._start = part.offset + part.data.rfind(b"\n", 0, max(self._start - part.offset, 0)) + 1
+        else:
+            self._start = min(part.offset, self._ahead[0]) if self._ahead else part.offset
+        self._seeks_a_line = False
+
+    def _gain(self, part: FilePart, at: int, same: int) -> Iterator[bytes]:
+        assert self._start is not None
+        data = part.data[: self._ahead[0] - part.offset] if self._ahead else part.data
+        self._checked, self._is_at_end = at + len(data), part.offset + len(data) >= part.size
+        if new := data[same:]:
+            yield new
+            self._given += new
+            self._is_restored, self._ends_a_line = bool(self._ahead), new.endswith(b"\n")
+        if self._ahead and self._start + len(self._given) >= self._ahead[0]:
+            self._given += self._ahead[1]
+            self._ahead = None
+        excess = min(max(len(self._given) - REMEMBERED_BYTES, 0), self._checked)
+        del self._given[:excess]
+        self._start, self._checked = self._start + excess, self._checked - excess
 
     def _go_back(self, kept: int, size: int) -> Iterator[bytes]:
+        assert self._start is not None
         if not self._ends_a_line:
             self._ends_a_line = True
             yield b"\n"
         if not self._is_restored:
-            self._note("The file was written anew.")
+            self._note("The file was written anew. What it gained just before may be missing.")
+            self._ahead = None
+        elif size < self._start:
+            self._ahead, self._given = self._ahead or (self._start, self._given), bytearray()
         del self._given[kept:]
         self._checked = kept
-        if self._start and not kept:  # nothing says where it begins to differ
-            is_new = size <= REMEMBERED_BYTES and not self._is_restored
-            self._start, self._query = None, FileQuery(self._path, 0) if is_new else self._first
+        if kept or not self._start:
+            return
+        # Nothing says where it begins to differ.
+        if self._is_restored and size >= self._start:
+            self._seeks_a_line, self._query = True, FileQuery(self._path, max(self._start - SMALL_BYTES, 0))
+        elif size <= REMEMBERED_BYTES and not self._is_restored:
+            self._start, self._query = None, FileQuery(self._path, 0)
+        else:
+            if not self._is_restored:
+                self._note("The new file is long, so its start is missing here.")
+            self._start, self._query = None, self._first
+
+    def _rest_of_renamed(self, last: FilePart) -> Iterator[bytes]:
+        """A log that is rotated goes on under another name in its folder."""
+        folder, offset = posixpath.dirname(self._path), (self._start or 0) + len(self._given)
+        if self._start is None or self._checked < len(self._given):
+            return
+        with suppress(TidepoolError):  # the note that follows covers it
+            near = self._call(routes.FOLDER, FolderQuery(folder or "."), self._job).entries
+            longer = (each for each in near if each.kind == "file" and each.size > offset)
+            for each in heapq.nlargest(RENAMED_TRIED, longer, key=lambda each: each.modified_at):
+                while True:
+                    query = FileQuery(posixpath.join(folder, each.name), offset)
+                    part = self._call(routes.FILE, query, self._job)
+                    if (part.epoch, part.identity) != (last.epoch, last.identity) or not part.data:
+                        break
+                    yield part.data
+                    offset, self._ends_a_line = offset + len(part.data), part.data.endswith(b"\n")
 
     def _rest(self) -> Iterator[bytes]:
         """What the job wrote after the last look is in its results, if the file is one of them."""
         work = self._call(routes.SPEC, Nothing(), self._job).work
         path = posixpath.normpath(self._path).removeprefix(f"{work}/")
+        if self._start is not None and not self._seeks_a_line:  # it may have been replaced since
+            self._checked, self._query = 0, FileQuery(self._path, self._start)
         while True:
             query = {"path": path, "offset": self._query.offset or 0, "most": REMEMBERED_BYTES}
             try:
@@ -176,7 +242,7 @@ class Follower:
             except TidepoolError as error:
                 if error.code not in (Code.NOT_FOUND, Code.CONFLICT, Code.TOO_LARGE):
                     raise
-                if not self._epoch:
+                if not self._last:
                     raise TidepoolError(error.code, f"Job {self._job} is over. {error.message}") from None
                 self._note("The job is over. The file is not among its results, so its end may be missing.")
                 return
@@ -184,8 +250,9 @@ class Follower:
             if offset is None:
                 self._query = FileQuery(self._path, self._start_of_lines(path, size))
                 continue
-            yield from self._take(FilePart(self._epoch, offset, answer.body, size))
-            if self._start is not None and self._start + self._checked >= size:
+            last = self._last or FilePart(0, 0, b"", 0)
+            yield from self._take(replace(last, offset=offset, data=answer.body, size=size, is_cut=False))
+            if self._is_at_end:
                 return
 
     def _start_of_lines(self, path: str, size: int) -> int:

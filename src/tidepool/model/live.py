@@ -101,6 +101,8 @@ class FilePart(Struct, frozen=True):
     size: Count  # of the whole file
     is_cut: bool = False  # the lines that were asked for begin too far back
     ask_again_in: Amount = 0.0  # at the file's end. It grows with the number who follow files in the pool.
+    identity: str = ""  # within an epoch, changes if another file takes its name. Hosts of 0.6.0 give none.
+    change: str = ""  # changes whenever it is written
 
 
 class Question(Struct, frozen=True, omit_defaults=True):

@@ -54,9 +54,10 @@ class _FileQuery(Request, frozen=True):
     most: Count = 1 << 62
 
 
-class _File(Struct):
+class _File(Struct, omit_defaults=True):
     path: str
-    size: int
+    size: int | None  # None for a link that leads to no file among the results
+    target: str | None = None
 
 
 class _Listing(Struct):
@@ -94,9 +95,18 @@ class _Results:
         except UNREADABLE as error:
             raise refusal_to_read(error) from None
         _, items = await self._open(request)
-        paths = [path for path, item in items.items() if item.entry.kind is Kind.FILE]
+        paths = [path for path, item in items.items() if item.entry.kind in (Kind.FILE, Kind.SYMLINK)]
         page = heapq.nsmallest(LISTED + 1, filter(after.__lt__, paths))
-        files = [_File(escaped(path), items[path].entry.size) for path in page[:LISTED]]
+        links = links_in(items)
+
+        def listed(path: bytes) -> _File:
+            file, target = items.get(links.way_to(path).inside or b""), items[path].entry.target
+            size = file.entry.size if file and file.entry.kind is Kind.FILE else None
+            return _File(
+                escaped(path), size, escaped(target) if items[path].entry.kind is Kind.SYMLINK else None
+            )
+
+        files = [listed(path) for path in page[:LISTED]]
         return json_response(_Listing(files, len(paths), files[-1].path if page[LISTED:] else None))
 
     async def send(self, request: web.Request) -> web.StreamResponse:

@@ -88,7 +88,9 @@ class JobFiles:
                 if offset is None:
                     offset, is_cut = _start_of_lines(file, size, query.lines)
                 data = os.pread(file, min(size - offset, MAX_ANSWER_BYTES), offset) if offset < size else b""
-                return FilePart(epoch, offset, data, size, is_cut)
+                return FilePart(
+                    epoch, offset, data, size, is_cut, 0.0, str(status.st_ino), str(status.st_mtime_ns)
+                )
 
     @contextmanager
     def _reached(self, path: str) -> Iterator[int]:

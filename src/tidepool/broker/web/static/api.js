@@ -3,9 +3,13 @@
 const KEY = "tidepool-token";
 const POSITION = "Tidepool-Position";
 const DEADLINE_MS = 10_000;
+const SILENCE_MS = 15_000; // in a download
 const RETRY_MS = 500;
 
+export const PASSING = ["unavailable", "overloaded"];
+
 let skewMs = 0;
+let signedIn = new AbortController();
 
 // The broker's clock, in seconds. Its times are compared with this, since the browser's may be wrong.
 export const serverTime = () => (Date.now() + skewMs) / 1000;
@@ -20,7 +24,13 @@ export class Refusal extends Error {
 export const session = {
   isOpen: () => sessionStorage.getItem(KEY) !== null,
   open: (token) => sessionStorage.setItem(KEY, token),
-  close: () => sessionStorage.removeItem(KEY),
+  close: () => (session.abandon(), sessionStorage.removeItem(KEY)),
+  // Whatever a button has begun ends with this, since the next person may be at the screen.
+  signal: () => signedIn.signal,
+  abandon() {
+    signedIn.abort();
+    signedIn = new AbortController();
+  },
 };
 
 // Takes a token, or the whole of a client file. Gives null for anything else.
@@ -58,14 +68,32 @@ const json = (response) => response.json();
 export const reader = (signal, user) => (path, parameters = {}) =>
   send(path, parameters, user, { signal: AbortSignal.any([signal, AbortSignal.timeout(DEADLINE_MS)]) }, json);
 
-export const download = (path, parameters, user) => send(path, parameters, user, {}, (response) => response.blob());
+// It may take any time, but not stand still.
+export async function download(path, parameters, user, signal) {
+  const silence = new AbortController();
+  let timer;
+  const hear = () => {
+    clearTimeout(timer);
+    timer = setTimeout(() => silence.abort(), SILENCE_MS);
+  };
+  const watched = new TransformStream({ transform: (piece, onward) => (hear(), onward.enqueue(piece)) });
+  const read = ({ body }) => new Response(body.pipeThrough(watched)).blob();
+  hear();
+  try {
+    return await send(path, parameters, user, { signal: AbortSignal.any([signal, silence.signal]) }, read);
+  } finally {
+    clearTimeout(timer);
+  }
+}
 
 // It has a name, so it takes effect once however often it is repeated, and never after a later one.
 export async function change(path, request, user) {
   const name = crypto.randomUUID().replaceAll("-", "");
   const headers = { "Content-Type": "application/json", "Tidepool-Change": `${name}/1` };
   const giveUpAt = Date.now() + DEADLINE_MS;
+  const { signal } = signedIn;
   for (;;) {
+    signal.throwIfAborted(); // or it would be repeated with the next person's token
     const options = { method: "POST", body: JSON.stringify(request), headers, signal: AbortSignal.timeout(DEADLINE_MS) };
     try {
       return await send(path, {}, user, options, json);

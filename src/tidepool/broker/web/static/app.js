@@ -2,7 +2,7 @@
 
 import { accessView } from "./access.js";
 import { carryOut } from "./actions.js";
-import { Refusal, reader, session, tokenIn } from "./api.js";
+import { PASSING, Refusal, reader, session, tokenIn } from "./api.js";
 import { html, patchChildren } from "./dom.js";
 import { jobView } from "./job.js";
 import { jobsView } from "./jobs.js";
@@ -13,14 +13,15 @@ import { usageView } from "./usage.js";
 
 const REFRESH_MS = 2000;
 const LATE_MS = 1000;
+const CARDS = { '[data-key="Files"]': ["folder", "file", "past"], '[data-key="Results"], [data-key="Files"]': ["beyond"] }; // and what they follow
 const MAX_CLIENT_FILE_BYTES = 64 * 1024;
-const PASSING = ["unavailable", "overloaded"];
 
 const element = (id) => document.getElementById(id);
 let current = new AbortController();
 const pressed = new Set();
 let paused = false;
 let refreshNow = () => {};
+let cardToShow; // whose content a link has replaced
 let placeToRestore = null; // of the reader in this entry of the history, until its view has been drawn
 
 function place(hash = location.hash) {
@@ -48,6 +49,7 @@ function followLink({ oldURL, newURL }) {
   setPaused(false);
   const main = element("main");
   main.style.minHeight = `${scrollY + innerHeight - main.offsetTop}px`; // in case the new part is shorter
+  cardToShow = Object.keys(CARDS).find((card) => CARDS[card].some((part) => from.query[part] !== to.query[part]));
   follow(to, current.signal);
 }
 
@@ -94,6 +96,7 @@ async function refresh(view, visit, signal) {
     document.title = `${element("view").querySelector("h1").textContent} · Tidepool`;
     report("Live");
     restorePlace();
+    showCard();
   } catch (error) {
     if (!signal.aborted) explain(error);
   } finally {
@@ -113,13 +116,22 @@ function restorePlace() {
   [...element("view").querySelectorAll("a")].find((each) => each.hash === link)?.focus({ preventScroll: true });
 }
 
+function showCard() {
+  const card = cardToShow && element("view").querySelector(cardToShow);
+  cardToShow = undefined;
+  if (card?.getBoundingClientRect().top < 0) card.scrollIntoView();
+}
+
 async function press(button) {
   if (pressed.has(button)) return;
   pressed.add(button);
   tell("Working…");
+  const signal = session.signal();
+  const say = (words) => signal.aborted || (tell(words), refreshNow());
   try {
-    tell(await carryOut(JSON.parse(button.dataset.order)));
+    say(await carryOut(JSON.parse(button.dataset.order), signal, say));
   } catch (error) {
+    if (signal.aborted) return;
     if (!(error instanceof Refusal)) reportError(error);
     tell(error.message);
   } finally {
@@ -187,9 +199,10 @@ element("sign-in").addEventListener("submit", (event) => {
 element("client-file").addEventListener("change", async ({ target: { files } }) => {
   if (files.length) signIn(await files[0].slice(0, MAX_CLIENT_FILE_BYTES).text());
 });
-element("view").addEventListener("click", ({ target }) => {
+element("view").addEventListener("click", ({ target, detail }) => {
   if (target.closest("a")) notePlace(target.closest("a").hash);
-  if (target.closest("button[data-order]")) press(target.closest("button"));
+  // By the second click of a double one, another button may be under the mouse.
+  if (target.closest("button[data-order]") && detail < 2) press(target.closest("button"));
 });
 element("view").addEventListener("submit", (event) => {
   event.preventDefault();
@@ -203,6 +216,7 @@ window.addEventListener("hashchange", followLink);
 // The browser may keep this document, and bring it back when somebody else is signed in.
 window.addEventListener("pagehide", () => {
   restart();
+  session.abandon();
   element("view").replaceChildren();
   document.title = "Tidepool";
 });

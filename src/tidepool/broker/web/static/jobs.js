@@ -1,5 +1,6 @@
 // Lists of jobs: a user's, or an array's.
 
+import { serverTime } from "./api.js";
 import { html } from "./dom.js";
 import { count, duration, moment } from "./format.js";
 import { JOB_STATES, address, badge, empty, hasWords, heading, link, quiet, searchBox, stateBadge, table, tabs, usersText } from "./parts.js";
@@ -7,7 +8,7 @@ import { JOB_STATES, address, badge, empty, hasWords, heading, link, quiet, sear
 const PAGE = 50;
 const SEARCHED_PAGE = 1000;
 const SEARCHED_PAGES = 10;
-const SEARCH_KEPT_MS = 15_000; // a search reads many jobs, so it is repeated less often than a list
+const PAGE_KEPT_MS = 1500; // a search that reads several pages is repeated less often than a list
 
 export async function jobsView(visit) {
   const { get, query } = visit;
@@ -34,22 +35,22 @@ const unsavedWork = (risk) => risk?.at_risk_seconds > 0 && duration(risk.at_risk
 async function found({ get, query: { state, after, search }, memory }, path) {
   if (Date.now() < memory.found?.until) return memory.found;
   const jobs = [];
-  let next = after;
-  for (let page = 0; page < SEARCHED_PAGES && jobs.length <= PAGE && (next || !page); page += 1) {
+  let [next, page] = [after, 0];
+  for (; page < SEARCHED_PAGES && jobs.length <= PAGE && (next || !page); page += 1) {
     const answer = await get(path, { state, after: next, limit: SEARCHED_PAGE });
     const row = (job) => Object.entries(job.row ?? {}).map((pair) => pair.join("="));
     jobs.push(...answer.jobs.filter((job) => hasWords(search, job.id, job.name, job.host, job.reason, ...row(job))));
     next = answer.next;
   }
   if (jobs.length > PAGE) next = jobs[PAGE - 1].id;
-  return (memory.found = { jobs: jobs.slice(0, PAGE), next, until: Date.now() + SEARCH_KEPT_MS });
+  return (memory.found = { jobs: jobs.slice(0, PAGE), next, asOf: page > 1 && serverTime(), until: Date.now() + (page - 1) * PAGE_KEPT_MS });
 }
 
 // `place` is this page's path: that of all jobs, or of an array.
 export async function jobList(visit, place, arrays = {}) {
   const { user, state, after, search } = visit.query;
   const path = place === "jobs" ? place : `${place}/tasks`;
-  const { jobs, next } = await (search ? found(visit, path) : visit.get(path, { state, after, limit: PAGE }));
+  const { jobs, next, asOf } = await (search ? found(visit, path) : visit.get(path, { state, after, limit: PAGE }));
   const rows = jobs.map((job) => [
     link(address(`jobs/${job.id}`, { user }), job.id),
     stateBadge(job.state),
@@ -64,7 +65,8 @@ export async function jobList(visit, place, arrays = {}) {
   return html(
     "section",
     { class: "card", "data-key": "list" },
-    searchBox("Id, name, row, host or note", search),
+    searchBox(place === "jobs" ? "Id, name, host or note" : "Id, name, row, host or note", search),
+    asOf && html("p", "quiet", `As of ${moment(asOf)}.`),
     rows.length ? table(headings, rows, jobs.map(({ id }) => id)) : empty(search ? `No job matches${next ? " so far" : ""}.` : "No jobs here."),
     next && html("p", "footnote", link(address(place, { user, state, search, after: next }), search ? "Search further" : "More jobs")),
   );
