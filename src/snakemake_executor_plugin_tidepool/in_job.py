@@ -4,6 +4,7 @@ A job evaluates the Snakefile again, with other variables, another order of name
 it may come to other values. This file travels alone, and imports nothing of Tidepool's.
 """
 
+import hashlib
 import io
 import json
 import os
@@ -18,7 +19,7 @@ from functools import partial
 from itertools import chain, repeat
 from operator import is_
 from pathlib import Path, PurePath
-from stat import S_ISDIR, S_ISLNK, S_ISUID, S_IWUSR
+from stat import S_ISDIR, S_ISLNK, S_ISREG, S_ISUID, S_IWUSR
 from types import FunctionType
 from typing import Any, NamedTuple
 from urllib.parse import quote, unquote
@@ -327,6 +328,18 @@ def _changes(before: dict[str, Seen], after: dict[str, Seen], mark: int) -> dict
     return found
 
 
+def _sums(tops: list[str], mark: int) -> dict[str, bytes]:
+    """Equal times prove nothing: a job can put them back, and a write through mmap need not move them."""
+    found = _survey_all(tops).items()
+    return {path: _sum(path) for path, each in found if S_ISREG(each.mode) and not _is_blank(each, mark)}
+
+
+def _sum(path: str) -> bytes:
+    with suppress(PermissionError), open(path, "rb") as reader:
+        return hashlib.file_digest(reader, "sha256").digest()
+    return b""
+
+
 def _is_blank(file: Seen, mark: int) -> bool:
     return file.size > 0 and file.changed_at % 10**9 == mark
 
@@ -421,10 +434,15 @@ def main() -> None:
     sys.argv[1:] = arguments
     if not is_first:
         cli.main()
+    sums = _sums(plan["updated"], plan["mark"])
     try:
         cli.main()
     finally:
-        changes.write_text(json.dumps(_changes(before, _survey_all(plan["mounts"]), plan["mark"])))
+        found = _changes(before, after := _survey_all(plan["mounts"]), plan["mark"])
+        for path, old in sums.items():
+            if path in after and found.get(path, Change(True, True)).is_only_mode and _sum(path) != old:
+                found[path] = Change(is_in_place=True)
+        changes.write_text(json.dumps(found))
         if (complaint := Path(COMPLAINT)).exists():
             sys.exit(complaint.read_text())
 

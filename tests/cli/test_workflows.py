@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 
 from tests.files.test_bundles import write
-from tidepool.client import JobSpec
+from tidepool.client import JobSpec, TidepoolError
 
 
 def until(client, job, state):
@@ -134,3 +134,17 @@ def test_a_chosen_folder_that_a_glob_matches_beside_other_files_has_its_content(
     run("wait", job := submit("--data", "ref", "--results=best*", "--", "sh", "-c", script))
     run("fetch", job, "got")
     assert (tmp_path / "got/best/a").read_text() == "best"
+
+
+def test_a_wait_for_the_third_stage_ends_when_the_first_fails(run, submit):
+    stages = [submit("--", "false")]
+    stages += (submit("--after", stages[-1], "--", "true") for _ in range(2))
+    done = run("wait", stages[2], "--fail-if-held", "--timeout", "90s", check=False)
+    assert done.returncode == 1 and f"waits for {stages[1]}, which is held" in done.stderr
+    run("cancel", *stages[1:])
+
+
+def test_empty_software_is_not_the_working_folder(run, client):
+    assert "--software is empty" in run("submit", "--software", "", "--", "true", check=False).stderr
+    with pytest.raises(TidepoolError, match="empty"):
+        client.submit(JobSpec(("true",)), software="")

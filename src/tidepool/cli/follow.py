@@ -77,7 +77,9 @@ def logs(job: str, follow: bool, stderr: bool, live: bool, state: JobState | Non
 @click.command()
 @click.argument("job", shell_complete=complete_job)
 @click.option("--timeout", type=DURATION, help=f"Give up after this long, and exit {EXIT_TIMED_OUT}.")
-@click.option("--fail-if-held", is_flag=True, help=f"Exit {EXIT_FAILED} as soon as any job is held.")
+@click.option(
+    "--fail-if-held", is_flag=True, help=f"Exit {EXIT_FAILED} once it, or a job that it waits for, is held."
+)
 @json_option
 def wait(job: str, timeout: float | None, fail_if_held: bool, as_json: bool) -> None:
     """Wait for a job or an array, and exit 0 only if all of it succeeded.
@@ -100,6 +102,8 @@ def wait(job: str, timeout: float | None, fail_if_held: bool, as_json: bool) -> 
         note(headline(view))
         if view.counts and view.has_held_jobs:
             note(f"`tidepool status {view.id}` says why.")
+    if fail_if_held and not view.has_held_jobs and (parent := connect().held_before(view)):
+        note(f"It waits for {parent.id}, which is held. `tidepool status {parent.id}` says why.")
     if view.state is not JobState.SUCCEEDED:
         sys.exit(EXIT_FAILED)
 

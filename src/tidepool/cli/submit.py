@@ -170,8 +170,13 @@ def _job_file(files: tuple[Path, ...]) -> JobFile:
 def _given(flags: dict[str, Any], command: tuple[str, ...]) -> JobFile:
     if command and flags["command"] is not None:
         raise click.UsageError("Give the command once: with --command, or after --.")
-    if "" in flags["data"]:
-        raise click.UsageError("--data is empty. Name a file or a folder.")
+    for name, values in {
+        "data": flags["data"],
+        "software": [flags["software"]],
+        "image": [flags["image"]],
+    }.items():
+        if "" in values:
+            raise click.UsageError(f"--{name} is empty. Name a file or a folder.")
     gathered: dict[str, Any] = {
         "command": command or flags["command"],
         "env": dict(flags["env"]),

@@ -30,7 +30,7 @@ from tidepool.client.inputs import (
 )
 from tidepool.client.progress import Progress, ignore
 from tidepool.client.transport import FOREVER, PATIENCE_SECONDS, Transport
-from tidepool.client.waiting import BRIEF_STATUS, Waiting
+from tidepool.client.waiting import BRIEF_STATUS, Waiting, held_before
 from tidepool.model import routes
 from tidepool.model.access import Me
 from tidepool.model.data import AllowedOrigin
@@ -128,6 +128,10 @@ class Client:
         """
         if guest_software is not None and spec.runtime != VM:
             raise TidepoolError(Code.INVALID, "Only a VM has `guest_software`. Give it as `software`.")
+        if "" in (software, guest_software):  # which as a path would be all of the working folder
+            raise TidepoolError(
+                Code.INVALID, "The software or image is an empty text. Name a file or a folder."
+            )
         key = _new_key() if key is None else key
         inputs, data = as_inputs(inputs), listed(data)
         each = list(each) if isinstance(each, Iterator) else each
@@ -283,7 +287,7 @@ class Client:
         """The status now, at each change of state and every `refresh` seconds (2 to 30), until it is over.
 
         Outlasts any outage, but raises `TimeoutError` after `timeout` seconds. With `until_held` it also ends
-        as soon as any of its jobs is held.
+        as soon as any of its jobs is held, or a job that it waits for.
         """
         deadline = time.monotonic() + (FOREVER if timeout is None else timeout)
         query, linger = BRIEF_STATUS, 0
@@ -297,13 +301,17 @@ class Client:
                     raise TimeoutError(error.message) from None
                 raise
             yield view
-            if view.is_over or (until_held and view.has_held_jobs):
+            if view.is_over or (until_held and (view.has_held_jobs or self.held_before(view))):
                 return
             left = deadline - time.monotonic()
             if left <= 0:
                 raise TimeoutError(f"{job} is still {view.state}.")
             query = StatusQuery(round(min(POLL_SECONDS, left), 3), view.state, until_held or None)
             linger = int(min(refresh, left, routes.MAX_WAIT_SECONDS)) if refresh > POLL_SECONDS else 0
+
+    def held_before(self, view: JobView) -> JobView | None:
+        """A held job or array that this one waits for, directly or through others."""
+        return held_before(self._call, view)
 
     def wait(self, job: JobId, *, timeout: float | None = None) -> JobView:
         """The status once the job, or every job of the array, is over. A held job is not over."""

@@ -3,6 +3,7 @@
 import time
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
+from contextlib import suppress
 
 from tidepool.client.calls import Caller
 from tidepool.model import routes
@@ -10,13 +11,31 @@ from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import JobId, submission_of
 from tidepool.model.job import JobState
 from tidepool.model.limits import MAX_PAGE, check_job_id
-from tidepool.model.routes import JobsQuery, StatusQuery, TasksQuery
+from tidepool.model.routes import JobsQuery, Nothing, StatusQuery, TasksQuery
 from tidepool.model.units import counted
 from tidepool.model.views import JobView
 
 BRIEF_STATUS = StatusQuery(state=JobState.RUNNING)  # answered at once, without a word to the job's host
 MOST_SINGLY = 8
 PAUSE_SECONDS = (0.05, 2.0)  # between looks. It grows while nothing ends.
+
+
+def held_before(call: Caller, view: JobView) -> JobView | None:
+    waiting, seen = [view], set[JobId]()
+    with suppress(TidepoolError):  # an outage is for the next look
+        for each in (each for each in waiting if each.state is JobState.QUEUED):
+            for name in sorted(
+                set(call(routes.SPEC, Nothing(), each.id, patience=PAUSE_SECONDS[1]).parents) - seen
+            ):
+                seen.add(name)
+                try:
+                    waiting.append(call(routes.STATUS, BRIEF_STATUS, name, patience=PAUSE_SECONDS[1]))
+                except TidepoolError as error:
+                    if error.code is not Code.NOT_FOUND:  # as one is that succeeded and was removed
+                        raise
+                if waiting[-1].has_held_jobs:
+                    return waiting[-1]
+    return None
 
 
 class Waiting:

@@ -21,6 +21,8 @@ from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple, TypeVar
 
+from .mapped_writes import MappedWrites
+
 Result = TypeVar("Result")
 
 _SCRATCH = "/tmp", "/var/tmp", "/dev/shm"  # which are the job's own
@@ -62,6 +64,10 @@ class Isolation:
                 if is_kept:
                     self._kept.add(status.st_ino)
         self._stamps = self._look()
+        held = (each for each in opened if fcntl.fcntl(each, fcntl.F_GETFL) & os.O_ACCMODE == os.O_RDWR)
+        self._mapped = MappedWrites(
+            filter(os.path.isabs, self._stamps), map(os.readlink, map(_path_of, held))
+        )
         self._file = tempfile.TemporaryFile()  # noqa: SIM115
         self._results, self._hooks = self._file.fileno(), _drop_pythons_hooks()
         time.sleep(_TICK_SECONDS)  # so that any later change has a later stamp
@@ -104,7 +110,7 @@ class Isolation:
                 (os.rmdir if stat.S_ISDIR(now.pop(path)[0]) else os.remove)(path)
         except OSError:
             return False
-        return now == self._stamps
+        return now == self._stamps and not self._mapped.have_changed_one()
 
     def _look(self) -> dict[str, tuple[int, ...]]:
         stamps = {str(each.descriptor): self._stamp(os.fstat(each.descriptor)) for each in self._open}
