@@ -21,6 +21,7 @@ from tests.checkpoint.copy_helpers import (
 from tidepool.checkpoint.disk.version import Reader
 from tidepool.checkpoint.errors import BadCopy
 from tidepool.checkpoint.store import CopyStore
+from tidepool.checkpoint.tables.manifest import Manifest
 from tidepool.model.errors import TidepoolError
 
 STATE = noise(MIB)
@@ -63,7 +64,9 @@ def test_a_holder_vouches_for_nothing_that_rests_on_rot_however_fresh(runner, wo
     assert describe(restored(holder, third, tmp_path)) == describe(work)
 
 
-@pytest.mark.parametrize("fault", ["zeros", "zeros since a restart", "another pack"])
+@pytest.mark.parametrize(
+    "fault", ["zeros", "zeros since a restart", "another pack", "another pack since a restart"]
+)
 def test_nor_on_a_write_that_was_lost_or_misplaced(runner, work, tmp_path, fault):
     holder, made = CopyStore(tmp_path / "holder", 2**40), saves(runner, work)
     push(runner, holder, first := next(made))
@@ -73,9 +76,22 @@ def test_nor_on_a_write_that_was_lost_or_misplaced(runner, work, tmp_path, fault
     push(runner, holder, next(made))
     (path, start), (_, stop) = place_of(tmp_path / "holder", 64), place_of(tmp_path / "holder", 96)
     start, stop = start - PACK_HEAD, stop - PACK_HEAD
-    write_at(path, stop, path.read_bytes()[start:stop] if fault == "another pack" else bytes(stop - start))
+    write_at(
+        path, stop, path.read_bytes()[start:stop] if fault.startswith("another") else bytes(stop - start)
+    )
     assert attempt(runner, holder, next(made))[2] is not None
     assert holder.versions(JOB) == ()
+
+
+def test_after_a_restart_no_save_unpacks_what_was_verified_at_the_start(runner, work, tmp_path, monkeypatch):
+    holder, made = CopyStore(tmp_path / "holder", 2**40), saves(runner, work)
+    push(runner, holder, first := next(made))
+    holder = CopyStore(tmp_path / "holder", 2**40)
+    assert holder.verify(JOB, first)
+    second, checked, check = next(made), [], Manifest.check
+    monkeypatch.setattr(Manifest, "check", lambda *given: (checked.extend(given[1]), check(*given)))
+    push(runner, holder, second)
+    assert set(checked) <= {0}
 
 
 def test_shared_blocks_are_read_past_the_page_cache_at_every_save(

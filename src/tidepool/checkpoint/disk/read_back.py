@@ -40,6 +40,7 @@ class ReadBack:
         # For each group:
         self._sums: Array = np.zeros(0, np.uint64)
         self._summed_pages: Array = np.zeros(0, np.uint8)  # 0 if it has no sum
+        self._digests: dict[int, int] = {}  # of packs with no sum, by address, as the manifest bore them out
 
     def wrote(self, slot: int, content: Array) -> None:
         """With zeros up to a whole slot. A group is written from its start on, in any number of steps."""
@@ -51,6 +52,14 @@ class ReadBack:
     def forget_sums(self, groups: Array) -> None:
         with self._lock:
             self._summed_pages[groups[groups < len(self._sums)]] = 0
+
+    def are_known(self, digests: dict[int, int]) -> bool:
+        """A pack that matches its own digest may still be another than was written there."""
+        return digests.items() <= self._digests.items()
+
+    def know(self, digests: dict[int, int]) -> None:
+        with self._lock:
+            self._digests.update(digests)
 
     def check_sums(self, disk: PageFile, groups: Array) -> tuple[Array, Array]:
         """Reads those groups, which the caller has claims in. Returns the right ones, and the wrong.

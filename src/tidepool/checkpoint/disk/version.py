@@ -7,6 +7,7 @@ import threading
 from collections import deque
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, closing, contextmanager
+from itertools import compress
 from typing import Self
 
 from tidepool.checkpoint import packs
@@ -123,7 +124,8 @@ class Lease:
     ) -> None:
         """Reads the wanted addresses from the disk itself, and raises `BadCopy` unless they are right.
 
-        What has no sum is checked against its digest, and if it `unpacks` against the manifest too.
+        What has no sum is checked against its digest, and against the manifest too if it `unpacks` or this
+        run has not yet seen that digest there.
         A wrong sum calls for the manifest in any case, since a lost write may leave an older pack intact.
         """
         spans = [
@@ -137,7 +139,7 @@ class Lease:
             return
         needed, buffer = np.unique(np.concatenate(groups)), aligned_pages(READ_PAGES + BLOCK_PAGES)
         with closing(self.file.uncached()) as disk:
-            right, wrong = self.heaps.disk.read_back.check_sums(disk, needed)
+            right, wrong = (known := self.heaps.disk.read_back).check_sums(disk, needed)
             doubted = np.setdiff1d(needed, right, True)
             for span, wanted in spans if len(doubted) else ():
                 addresses = table.addresses[span][wanted]
@@ -148,9 +150,12 @@ class Lease:
                 )
                 for rows in batches_of(manifest, np.flatnonzero(wanted.any(axis=1)) + span.start):
                     with _suspecting(addresses := table.addresses[rows][manifest.present(rows)]):
-                        (found := disk.read_packs(addresses)).check()
-                        if unpacks or len(wrong) or not packs.counts(addresses).all():
+                        found, unsummed = disk.read_packs(addresses), wanted[rows - span.start]
+                        digests = _by_address(addresses, found.check(), table.addresses[rows][unsummed])
+                        is_bare = not packs.counts(addresses).all()
+                        if unpacks or len(wrong) or is_bare or not known.are_known(digests):
                             manifest.check(rows, found.unpack(buffer))
+                            known.know(digests)
 
 
 class Reader(Lease):
@@ -281,6 +286,13 @@ class PendingVersion(Lease):
     def _let_go(self) -> None:
         self.heaps.release(self.claim)
         self.heaps.release(self._own, sweep=not self.is_listed)
+
+
+def _by_address(addresses: Array, digests: bytes, wanted: Array) -> dict[int, int]:
+    """A word of the digest of each pack on the disk that has a wanted page."""
+    firsts = packs.distinct(addresses[packs.counts(addresses) > 0])
+    pairs = zip(firsts.tolist(), np.frombuffer(digests, np.uint64)[::2].tolist(), strict=True)
+    return dict(compress(pairs, np.isin(firsts, packs.packs_of(wanted)) & ~is_in_memory(firsts)))
 
 
 @contextmanager
