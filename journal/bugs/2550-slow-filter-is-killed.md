@@ -1,6 +1,6 @@
 # 2550: a slow filter is killed, and its job succeeds
 
-State: fixed, since [a job succeeds only if none of its processes had to be killed](../all-processes-end.md), but for a worker that detaches as a daemon does. What is left is a [known issue](../../README.md#known-issues). The rest of this entry is from before that.
+State: fixed, since [a job succeeds only if none of its processes had to be killed](../all-processes-end.md), but for a worker that detaches and also listens on a socket, which [the last section](#a-daemon-must-be-unable-to-do-more) explains. The others are from before that.
 
 **Found by** independent testing of the fix of [216](216-leftovers-at-the-end.md), on a real pool. In `seq 100 > >(report)`, the filter read everything and then needed 40 s. The job succeeded with no output.
 Only `history` named the process that was killed. 0.4.0 gave a filter 10 minutes.
@@ -54,3 +54,15 @@ and a script's read of a few bytes only from a file or a piped stdin.
 **Failed attempt at the rest.** The host waited for any leftover that was in a timed sleep. A forgotten watchdog, `(sleep 5; echo TIMEOUT >result) &`, then overwrote a sound job's result, and the job succeeded. It makes the same calls as a worker that rests.
 
 Independent testing of that found that a poller's lock file then kept its job. Without a written byte, only changes of names and modes now count.
+
+## A daemon must be unable to do more
+
+**Fix.** To have detached no longer excuses a process. Every thread must also wait with no timeout, with no timer or handler for an alarm, and so must all the other leftovers, since only they could wake it (`drivers/sandbox/daemons.py`).
+A `sleep` that nobody waits for counts too. Any other is waited for like any leftover, so a worker that rests now delivers its result, and one that rests for an hour fails its job.
+
+**That fact alone was too strict.** `gpg-agent` wakes every few seconds, as does Python's `http.server`, and an ordinary user cannot read the calls of an undumpable process. Each use of `gpg` would have failed its job after an hour.
+So a daemon that listens on a socket is excused as well, with its descendants: its clients are gone.
+
+**What is left.** A worker that detaches, rests for 30 s, *and* listens, or runs under one that does. It is the expected failure of `tests/runtime/test_leftovers.py`.
+
+**Cost.** A detached monitor that loops over `sleep`, with its output at `/dev/null`, now fails its job after an hour, as one that had not detached did already.

@@ -26,7 +26,11 @@ KILLED = pytest.mark.parametrize(
         "mkfifo f; sleep 500 3<f & echo line >f; rm f",
     ],
 )
-UNDUMPABLE = "import ctypes, time; ctypes.CDLL(None).prctl(4, 0); time.sleep(500)"
+LISTENING = "import os, socket, time; server = socket.create_server(('localhost', 0))"
+UNDUMPABLE = (
+    f"import ctypes; ctypes.CDLL(None).prctl(4, 0); {LISTENING}; os.dup2(server.fileno(), 9); server.close()"
+)
+UNDUMPABLE += "; time.sleep(500)"
 
 
 @pytest.fixture
@@ -90,9 +94,58 @@ async def test_a_daemon_is_killed_without_blame(start, brief, program, output, i
     assert (outcome.is_success, outcome.detail[:6]) == (is_daemon, "killed")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="2550: it looks just like a daemon")
 async def test_a_worker_that_detaches_and_rests_is_not_lost(start, brief):
     job = await start("setsid sh -c 'sleep 500; echo 42 >result' >/dev/null 2>&1 &")
+    assert not (await job.finish()).is_success
+
+
+def detached(program):
+    return [
+        "sh",
+        "-c",
+        'setsid python3 -c "$0" >/dev/null 2>&1 &',
+        f"import os, select, signal, threading, time; {program}",
+    ]
+
+
+@pytest.mark.parametrize(
+    "rest",
+    [
+        "time.sleep(2)",
+        "os.system('sleep 2')",
+        "select.poll().poll(2000)",
+        "select.select([], [], [], 2)",
+        "select.epoll().poll(2)",
+        "threading.Event().wait(2)",
+        "(timer := threading.Timer(2, int)).start(); timer.join()",
+        "signal.signal(signal.SIGALRM, lambda *_: None); signal.alarm(2); signal.pause()",
+    ],
+)
+async def test_it_is_waited_for_however_it_rests(start, monkeypatch, rest):
+    monkeypatch.setattr(leftovers, "GRACE_SECONDS", 0.3)
+    job = await start(detached(f"{rest}; open('result', 'w')"))
+    assert await job.finish() == Outcome(Cause.EXITED, 0)
+    assert (job.work / "result").exists()
+
+
+@pytest.mark.parametrize(
+    "wait",
+    [
+        "signal.pause()",
+        "select.poll().poll()",
+        "os.read(os.pipe()[0], 1) if not os.fork() else os.wait()",
+        "threading.Thread(target=select.epoll().poll).start(); threading.Event().wait()",
+        f"{LISTENING}; os.fork() or server.close(); time.sleep(500)",
+    ],
+)
+async def test_one_that_can_do_no_more_or_serves_is_killed_without_blame(start, brief, wait):
+    outcome = await (await start(detached(wait))).finish()
+    assert outcome.is_success and outcome.detail.startswith("killed python3")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="2550: a server's timer looks like gpg-agent's")
+async def test_nor_is_a_worker_lost_that_also_listens(start, brief):
+    job = await start(detached(f"{LISTENING}; time.sleep(500); open('result', 'w')"))
     assert not (await job.finish()).is_success
 
 

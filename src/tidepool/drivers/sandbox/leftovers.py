@@ -1,17 +1,15 @@
 """A job ends when all of its processes have. If the host must kill one, the job does not succeed.
 
-Only a daemon is excused: it has left the command's session and closed its output, so nobody awaits it.
-See journal/all-processes-end.md.
+Only daemons that can do no more are excused (daemons.py). See journal/all-processes-end.md.
 """
 
-import errno
-import os
 import threading
 import time
 from collections.abc import Callable
 from dataclasses import dataclass
 
-from tidepool import linux, process_tree
+from tidepool import process_tree
+from tidepool.drivers.sandbox import daemons
 
 GRACE_SECONDS = 30.0  # for idle daemons, and for all that a failed command leaves
 IDLE_SECONDS = 3600.0  # for any other process that hardly computes
@@ -87,40 +85,11 @@ class Wait:
         return Leftovers()
 
     def _are_daemons(self, pids: list[int]) -> bool:
-        return all(_is_daemon(pid, self.sessions) for pid in pids)
+        return daemons.have_detached(pids, self.sessions) and daemons.can_do_no_more(pids)
 
 
 def _excused(pids: list[int]) -> Leftovers:
     return Leftovers(f"killed {names}, which outlived the command" if (names := _names(pids)) else "")
-
-
-def _is_daemon(pid: int, sessions: tuple[int, ...]) -> bool:
-    thread = process_tree.living_thread(pid)
-    status = process_tree.read_fields(f"/proc/{thread}/status")
-    if status.get("State", "Z")[0] == "Z":
-        return True
-    try:
-        has_left = int(status["NSsid"].split()[-1]) not in sessions
-        return has_left and all(_is_silent(thread, each) for each in (1, 2))
-    except OSError:
-        return False
-
-
-def _is_silent(pid: int, descriptor: int) -> bool:
-    """Whether that descriptor is closed, or is /dev/null."""
-    try:
-        found = os.stat(f"/proc/{pid}/fd/{descriptor}")
-    except FileNotFoundError:
-        return True
-    except PermissionError:  # the process is undumpable, as agents of keys are
-        with open(linux.pidfd_open(pid), "rb", buffering=0) as process:
-            try:
-                copy = linux.pidfd_getfd(process.fileno(), descriptor)
-            except OSError as error:
-                return error.errno == errno.EBADF
-        found = os.fstat(copy)
-        os.close(copy)
-    return found.st_rdev == os.stat(os.devnull).st_rdev
 
 
 class _Activity:

@@ -7,7 +7,7 @@ _MODULES = {
     "tidepool": "linux process_tree",
     "tidepool.files": "linked_results",
     "tidepool.model": "job_paths",
-    "tidepool.drivers.sandbox": "folders leftovers log_tails",
+    "tidepool.drivers.sandbox": "daemons folders leftovers log_tails",
     "tidepool.drivers.sandbox.init": (
         "allocations call_offs exits inotify procfs seccomp wires written_files work"
     ),
