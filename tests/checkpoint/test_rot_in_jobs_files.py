@@ -5,6 +5,7 @@ import mmap
 import os
 import subprocess
 import time
+from contextlib import nullcontext
 
 import pytest
 
@@ -110,3 +111,15 @@ def test_what_the_job_does_at_once_after_a_restore_is_no_rot(restored, disk):
     for number in range(2, 200):
         capture(restored, number)
         (disk / "b/table").write_bytes(noise(3000, number))
+
+
+@pytest.mark.parametrize("rots", [False, True])
+def test_rot_between_the_last_capture_and_the_end(disk, rot, rots):
+    (disk / "table").write_bytes(noise(2 * BLOCK))
+    time.sleep(0.021)
+    capture(tracker := Tracker(JOB, disk, disk.parent), 1)
+    (disk / "result").write_bytes(noise(BLOCK, 1))
+    with (disk / "table").open("rb") as file:
+        rot(file, flipped if rots else bytes)
+    with pytest.raises(OSError, match=DAMAGED) if rots else nullcontext():
+        tracker.look_for_rot()

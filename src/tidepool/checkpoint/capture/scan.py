@@ -44,6 +44,7 @@ from tidepool.checkpoint.tables.entries import (
 )
 from tidepool.files.cursor import READ_AND_SEARCH, Cursor, open_file
 from tidepool.files.locked import Opener
+from tidepool.model.limits import MAX_FILES
 
 MOST_NAMES = 65_000  # of one file. The next host's ext4 could make no more.
 _KINDS = {
@@ -75,7 +76,7 @@ class _Batch:
 
 def require_few(entries: int = 0, blocks: int = 0, pages: int = 0) -> None:
     if entries > MAX_ENTRIES:
-        raise TooLarge(f"The job's directory has more than {MAX_ENTRIES - 1:,} files. Pack or delete some.")
+        raise TooLarge(f"The job's directory has more than {MAX_FILES:,} files. Pack or delete some.")
     if pages > MAX_PAGES:
         raise TooLarge(f"The job's state holds more than {MAX_PAGES * PAGE >> 30} GiB. Delete some.")
     if blocks > MAX_BLOCKS:

@@ -16,7 +16,7 @@ from tidepool.checkpoint.tables import spill
 from tidepool.checkpoint.tables.arrays import Array, np
 from tidepool.model.limits import MAX_FILES
 
-MAX_ENTRIES = MAX_FILES + 1  # the directory itself is one
+MAX_ENTRIES = MAX_FILES + 30_000  # a snapshot has up to some 20 of the host's own for each process
 MAX_PAGES = 2**24  # 64 GiB, not counting holes
 MAX_BLOCKS = 2**22  # that have any of those pages. So 16 GiB fit, however they are scattered.
 MAX_FILE_BYTES = 2**43  # holes included

@@ -13,6 +13,7 @@ from pathlib import Path
 
 from tidepool import linux, process_tree
 from tidepool.checkpoint import file_systems
+from tidepool.checkpoint.tables.entries import MAX_ENTRIES
 from tidepool.drivers.interface import Gauge, Launch, Use
 from tidepool.drivers.sandbox import bubblewrap, inside
 from tidepool.drivers.sandbox.folders import walk
@@ -120,7 +121,7 @@ def check_disk(bwrap: str, launch: Launch, pids: list[int]) -> Outcome | None:
     entries, is_whole = _list(bwrap, roots)
     if pids and not is_whole:
         return Outcome(Cause.DISK_LIMIT, detail=_UNMEASURED)
-    if len(entries) - len(roots) > MAX_FILES:
+    if len(entries) > MAX_FILES and len(entries) - len(roots) - _count_hosts(launch, entries) > MAX_FILES:
         return Outcome(Cause.TOO_LARGE, detail=f"it made more than {MAX_FILES:,} files")
     deleted = [*_deleted_but_mapped(launch, pids), *_deleted_but_open(pids)]
     used = launch.disk_used.bytes = _bytes_of(launch, [*filter(_is_left, entries), *deleted])
@@ -193,9 +194,18 @@ def _roots(launch: Launch) -> list[Path]:
 def _list(bwrap: str, roots: list[Path]) -> tuple[list[Entry], bool]:
     try:
         found = (_entry(status, path) for root in roots for path, status in walk(root))
-        return list(islice(found, len(roots) + MAX_FILES + 1)), True
+        return list(islice(found, len(roots) + MAX_ENTRIES + 1)), True
     except OSError:
         return _list_locked(bwrap, roots)
+
+
+def _count_hosts(launch: Launch, entries: list[Entry]) -> int:
+    """A snapshot's state has its folders and its image beside the job's files."""
+    own = tuple(f"{launch.directory / name}/" for name in ("work", *SCRATCH_FOLDERS))
+    top = f"{launch.directory}/"
+    return (
+        sum(path.startswith(top) and not path.startswith(own) for *_, path in entries) * launch.spec.snapshots
+    )
 
 
 def _is_left(entry: Entry) -> bool:
