@@ -8,5 +8,6 @@ State: fixed.
 A snapshot that began on a thread just as its sandbox was killed left such a thread too.
 
 **Fix.** No cancellation cuts a sandbox's `kill` short, whoever calls it. A sandbox that has been cleared away starts no listener.
+And once an agent's work has ended, any thread that is left has ten seconds. The agent then logs where each one is, and exits.
 
 **Tests.** `tests/snapshot/test_stopped_agents.py`, which forces both orders.

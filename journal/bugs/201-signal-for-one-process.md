@@ -43,3 +43,7 @@ Independent testing of jobs' ends then showed it in a local pool, which lets suc
 
 `strace -f --seccomp-bpf`, stopping only at the calls that send signals, stood in for it. Under it a child's end cut its parent's blocked `write` to 65,536 bytes of a million, which it does not otherwise, and nothing else could trace the job.
 So it gives wrong answers in jobs that nobody disturbs, and the engine and the freezer could not hold them. It was dropped.
+
+## Failed writes
+
+Every host now [asks its file system](../asking-the-disk.md) about writes that failed on their way to the disk, which needs no rights. What an unsafe host still misses is a signal for an inner process, and a disk that was full only between two looks.

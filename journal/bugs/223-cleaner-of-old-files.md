@@ -31,3 +31,8 @@ job's files. The service has a private `/dev/shm`, and meets no cleaner.
 The fix above misses one case. Someone who is given the path of the job's directory, and deletes within it, searches nothing else. That is as on a disk.
 
 **Test.** `test_a_cleaner_that_picks_by_name_or_size_is_noticed`. The next is an expected failure.
+
+## Why no fix is possible without rights
+
+Whoever may delete there is root or the agent's own user. To an agent without rights, such a deletion and the job's own leave the same state and the same inotify event, and fanotify names no process but the listener itself.
+A private mount would not help: both can still reach it through `/proc/PID/root`, by a path just as exact. The service has one, which keeps cleaners out, and a job's directory on a disk is no safer from them.

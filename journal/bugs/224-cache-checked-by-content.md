@@ -64,3 +64,10 @@ That covers inputs and finished files, which lie longest on a disk. `test_rot_in
 It cannot cover a file that was written since, as no earlier checksum exists, and the expected failure still fails. It is not made at a job's end, which has no capture, nor at an instance's first save.
 
 **Cost.** 24 bytes for each file, and a read of each process's `maps` in the pause. The time was not measured.
+
+## At the end, and after a restore
+
+The watch now begins at a restore and covers [more kinds of file](10203-rot-saved-as-sound.md). When a job ends, the files whose content is known are read once more before its results are packed (`checkpoint/capture/last_look.py`), so the time after the last save is covered too.
+That costs one reading of the files that have not changed since then. `test_rot_between_the_last_capture_and_the_end` shows it.
+
+What is left has no known content: a file that has been written, renamed or deleted since the last save, or that is mapped shared. Reading such a file past the cache would only show rot that the job has not met yet, as the cache is right until it drops the page, and after that both are wrong.

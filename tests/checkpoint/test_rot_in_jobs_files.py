@@ -10,6 +10,7 @@ from contextlib import nullcontext
 import pytest
 
 from tests.checkpoint.copy_helpers import JOB, PAGE, noise, save
+from tidepool.checkpoint.capture.last_look import look_for_rot
 from tidepool.checkpoint.capture.tracker import Tracker
 from tidepool.checkpoint.restore import directory
 from tidepool.checkpoint.virtual_files import Extract
@@ -114,12 +115,13 @@ def test_what_the_job_does_at_once_after_a_restore_is_no_rot(restored, disk):
 
 
 @pytest.mark.parametrize("rots", [False, True])
-def test_rot_between_the_last_capture_and_the_end(disk, rot, rots):
-    (disk / "table").write_bytes(noise(2 * BLOCK))
+@pytest.mark.parametrize("size", [3000, 8 << 20])
+def test_rot_between_the_last_capture_and_the_end(disk, rot, size, rots):
+    (disk / "table").write_bytes(noise(size))
     time.sleep(0.021)
     capture(tracker := Tracker(JOB, disk, disk.parent), 1)
-    (disk / "result").write_bytes(noise(BLOCK, 1))
+    (disk / "result").write_bytes(noise(size, 1))
     with (disk / "table").open("rb") as file:
         rot(file, flipped if rots else bytes)
     with pytest.raises(OSError, match=DAMAGED) if rots else nullcontext():
-        tracker.look_for_rot()
+        look_for_rot(tracker.rot, disk)

@@ -101,3 +101,16 @@ def test_an_edit_is_followed_in_place_or_by_a_move_after_a_save():
     host.captured(FIRST)
     assert host.news(saved=saved(FIRST)) == "Remove"
     assert host.instance.ending.outcome.detail_code == Reason.RESIZED
+
+
+def test_one_whose_snapshot_is_declined_takes_no_more_than_is_lent_whatever_its_maximum():
+    host = running(max_memory=100 * GIB)
+    assert passes(host, 2100 * MIB) == "SetDue"
+    assert host.step(events.SafePoint) == "Capture"
+    assert host.step(events.CaptureFailed, "It has a semaphore.", True) == "Continue"
+    assert passes(host, 3 * GIB) == "Remove"
+
+
+def test_a_vm_gets_another_disk_in_place():
+    host = running(runtime="vm")
+    assert host.news(needs=replace(NEEDS, disk=7 * GIB)) == "Resize"

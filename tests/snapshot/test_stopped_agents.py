@@ -1,6 +1,8 @@
 """However an agent's work is cancelled, no thread is left that its exit would wait for."""
 
 import asyncio
+import subprocess
+import sys
 import threading
 
 from tidepool.drivers.snapshot.sandbox import SnapshotSandbox
@@ -44,3 +46,23 @@ async def test_nor_does_a_snapshot_begin_behind_a_kill(start, monkeypatch):
         assert not any(each.name.startswith("pages") for each in threading.enumerate())
     finally:
         await sandbox.kill()
+
+
+STUCK = """
+import threading
+from types import SimpleNamespace
+from tidepool.net.identity import Role
+from tidepool.node import running
+
+async def work():
+    threading.Thread(target=threading.Event().wait).start()
+
+running.THREADS_SECONDS = 0.1
+folder = SimpleNamespace(identity=SimpleNamespace(role=Role.HOST))
+running.uvloop.run(running._until_signalled(folder, work()))
+"""
+
+
+def test_an_agent_exits_even_so_and_says_which_thread_was_left():
+    done = subprocess.run([sys.executable, "-c", STUCK], capture_output=True, text=True, timeout=60)
+    assert "in wait" in done.stderr

@@ -45,6 +45,8 @@ def edit(jobs: tuple[str, ...], user: str | None, **changes: Any) -> None:
     if all(value is None for value in changes.values()):
         raise click.UsageError("Name what to change, as in --memory 4GB.")
     _apply(partial(connect(user).edit, **changes), jobs, "changed")
+    if changes["memory"]:
+        note("Java's heap, GOMEMLIMIT and TIDEPOOL_MEMORY stay as they were when a job's command started.")
 
 
 @click.command()

@@ -2,6 +2,7 @@
 
 import asyncio
 import ctypes
+import faulthandler
 import fcntl
 import gc
 import logging
@@ -30,6 +31,7 @@ Work: TypeAlias = Coroutine[Any, Any, None]
 Entry: TypeAlias = Callable[[Folder], Work]  # called before there is a loop, so it may fork
 
 SPARES_SECONDS = 3600.0  # so that a renewed certificate has one too
+THREADS_SECONDS = 10.0
 _PR_SET_PDEATHSIG = 1
 _LAST_WORDS_SECONDS = 1.0
 
@@ -134,5 +136,9 @@ async def _until_signalled(folder: Folder, work: Work) -> None:
         asyncio.get_running_loop().add_signal_handler(number, stop)
     await asyncio.wait([node])
     keeping.cancel()
+    if (
+        folder.identity.role is Role.HOST
+    ):  # its jobs are gone, and no thread that is left may hold up a reboot
+        faulthandler.dump_traceback_later(THREADS_SECONDS, exit=True)
     if not node.cancelled():
         node.result()

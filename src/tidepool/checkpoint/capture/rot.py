@@ -49,6 +49,10 @@ class RotWatch:
         self._mapped: Collection[int] = ()
         self._still_at = 0
 
+    @property
+    def is_empty(self) -> bool:
+        return not len(self._known)
+
     def begin(self, mapped: Collection[int] | None) -> None:
         """In the pause, with the inodes that the job shares with its memory, if those are known."""
         self._mapped, self._still_at = mapped or (), 0 if mapped is None else _now()
@@ -66,19 +70,24 @@ class RotWatch:
 
     def content_if_unwritten(self, inode: int, changed: int) -> int | None:
         """After `begin`: the sum of its `content_words`, if that stamp says that a file is as it was."""
-        key = (inode * _SPREAD + changed) % 2**64
-        at = bisect_left(self._known["key"], np.uint64(key))
-        if self._still_at and at < len(self._known) and self._known[at].item()[0] == key:
-            return int(self._known[at]["content"])
-        return None
+        return self.known_content(inode, changed) if self._still_at else None
+
+    def known_content(self, inode: int, changed: int) -> int | None:
+        key, known = (inode * _SPREAD + changed) % 2**64, self._known
+        at = bisect_left(known["key"], np.uint64(key))
+        return int(known[at]["content"]) if at < len(known) and known[at].item()[0] == key else None
 
     def check(self, stamps: Array, owners: Array, words: Array) -> None:
         """Given each block's `content_words`, and the index of its file's stamp."""
-        files = _files(stamps, owners, words)
-        _, now, before = np.intersect1d(files["key"], self._known["key"], True, return_indices=True)
-        if (files["content"][now] != self._known["content"][before]).any():
+        self._learn(stamps, self.compare(stamps, owners, words))
+
+    def compare(self, stamps: Array, owners: Array, words: Array) -> Array:
+        """Likewise, but it learns nothing."""
+        files, known = _files(stamps, owners, words), self._known
+        _, now, before = np.intersect1d(files["key"], known["key"], True, return_indices=True)
+        if (files["content"][now] != known["content"][before]).any():
             raise SpoiltFiles("the host's disk has damaged one of the job's files")
-        self._learn(stamps, files)
+        return files
 
     def _learn(self, stamps: Array, files: Array) -> None:
         """Only of files that the next write will stamp anew. Some file systems count in whole seconds."""

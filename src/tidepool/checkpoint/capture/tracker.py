@@ -5,7 +5,7 @@ from __future__ import annotations
 import os
 import threading
 from collections.abc import Callable, Iterator, Mapping
-from contextlib import ExitStack, contextmanager, suppress
+from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
 from math import inf
 from pathlib import Path
@@ -171,14 +171,6 @@ class Tracker:
             self._is_due = False
             return Capture(self, saved, None, limits, draft)
 
-    def look_for_rot(self) -> None:
-        """When the job has ended, and no capture will follow. Raises `SpoiltFiles`."""
-        if self.latest and not self.held.is_damaged and file_systems.is_local(self.directory):
-            with suppress(TooLarge, BadCopy, NoCopy), self._preparing:
-                self.rot.begin(())
-                with Capture(self, None, native.HOLD_NONE, UNLIMITED, is_named=True) as capture:
-                    capture.look_for_rot()
-
     def advance(
         self,
         imprint: Imprint,
@@ -243,9 +235,7 @@ class Capture(ExitStack):
         hold: int | None,
         limits: Limits,
         draft: Checkpoint | None = None,
-        is_named: bool = False,
     ) -> None:
-        """With a `hold`, its blocks get no names unless it `is_named`."""
         super().__init__()
         self._tracker, self._saved, self._limits = tracker, saved, limits
         self._lock, self._watch = threading.RLock(), tracker.watch
@@ -258,11 +248,7 @@ class Capture(ExitStack):
         early, tracker.head_start = tracker.head_start, None
         self._early = early if early and latest and early.base is latest.imprint else None
         self._can_follow, had_all = self._plan()
-        parts = (
-            tracker.parts.for_capture(latest.imprint if latest else None)
-            if hold is None or is_named
-            else None
-        )
+        parts = tracker.parts.for_capture(latest.imprint if latest else None) if hold is None else None
         if hold is None:
             is_wanted = latest and tracker.outlook.wants_whole(
                 latest.imprint.manifest.page_bytes, limits.memory
@@ -327,8 +313,12 @@ class Capture(ExitStack):
             except Overtaken:
                 tracker.putting_off_barred = _CAPTURES_WITHOUT
                 raise
-            blocks = self._checked_blocks(entries := NewEntries())
+            stamps, owners = self._stamps()
+            blocks = self.in_order(entries := NewEntries())
             staged = int(np.count_nonzero(blocks.slots[blocks.rows["changed"] != 0]))
+            self._name(blocks)
+            words = content_words(blocks.names, blocks.rows["position"])
+            tracker.rot.check(stamps, owners[self._order], words)
             tracker.outlook.learn(blocks, is_first=self._latest is None)
             manifest = _manifest(tracker.job, epoch, number, extra, entries, blocks)
             imprint = Imprint(manifest, self.prints, blocks.rows)
@@ -395,19 +385,6 @@ class Capture(ExitStack):
         is_in_order = len(order) == len(rows) and (np.diff(keys) > 0).all()
         self._order: Array = order if is_in_order else order[np.argsort(keys, kind="stable")]
         return blocks if is_in_order else blocks.take(self._order)
-
-    def look_for_rot(self) -> None:
-        """In place of `seal`."""
-        with self._step():
-            self._idle.read()
-            self._checked_blocks(NewEntries())
-
-    def _checked_blocks(self, entries: NewEntries) -> Blocks:
-        stamps, owners = self._stamps()
-        self._name(blocks := self.in_order(entries))
-        words = content_words(blocks.names, blocks.rows["position"])
-        self._tracker.rot.check(stamps, owners[self._order], words)
-        return blocks
 
     def _stamps(self) -> tuple[Array, Array]:
         """Of the directory's files and then the virtual ones, with the index of each block's."""

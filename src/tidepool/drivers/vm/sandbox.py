@@ -151,7 +151,7 @@ def _with_monitor(limits: Resources, memory: int) -> Resources:
 
 def resize(launch: Launch, monitor: Launch, limits: Resources) -> None:
     """If the monitor does not hear of it in time, the ledger still judges by the new limit."""
-    launch.limits, monitor.limits = limits, _with_monitor(limits, launch.spec.memory)
+    monitor.limits, monitor.memory_room = _with_monitor(limits, launch.spec.memory), launch.memory_room
     monitor.control_files[LIMIT_FILE] = content = b"%d" % limits.disk
     with suppress(OSError):
         (new := bubblewrap.due_path(monitor).with_name(f"{LIMIT_FILE}.new")).write_bytes(content)

@@ -45,19 +45,22 @@ class Sizes:
         # A snapshot stops it within moments. A job that saves itself goes on, perhaps for minutes.
         spare = self._capacity.lent if instance.traits.stops_on_demand else self._capacity.room().free
         is_runaway = size == "memory" and used - needs.memory > max(spare.memory, needs.memory // 4)
-        if is_runaway and not (instance.traits.stops_on_demand and used <= most):
+        stops_soon = instance.traits.stops_on_demand and not instance.notes.is_declined
+        if is_runaway and not (stops_soon and used <= most):
             instance.abandon(outcome, now)
         else:
             instance.stop_once_saved(outcome, now, is_past_most=used > most)
 
     def _resize(self, instance: Instance, wanted: Resources) -> bool:
-        """Returns False if the host has no room for that size. A VM's drive is made when it starts."""
+        """Returns False if the host has no room for that size. A VM keeps the memory it booted with."""
         allotment = instance.allotment
         needs, room = allotment.needs, allotment.memory_room
         more_memory, more_disk = wanted.memory - needs.memory, wanted.disk - needs.disk
         if room and room >= most_room(needs, instance.spec):  # all of its `disk` is in memory
             more_memory += more_disk
-        if instance.traits.has_guest or more_memory > max(self._capacity.room().free.memory, 0):
+        if instance.traits.has_guest and wanted.memory != needs.memory:
+            return False
+        if more_memory > max(self._capacity.room().free.memory, 0):
             return False
         if more_disk > 0 and not self._has_disk(instance, wanted, more_disk):
             return False

@@ -30,8 +30,10 @@ class Limits:
             )
             return True
 
-        self._launch, launch.is_spared = launch, is_spared
-        launch.lent_memory, launch.is_guest = self.lent_memory, self.is_guest
+        self._launch = launch
+        if not place.traits.has_guest:  # which keeps to its own limits
+            launch.is_spared = is_spared
+            launch.lent_memory, launch.is_guest = self.lent_memory, self.is_guest
 
     def resize(self, needs: Resources, memory_room: int) -> None:
         place = self._place
