@@ -259,6 +259,14 @@ def test_a_job_grows_only_as_far_as_its_spec_and_its_campuses_allow():
     assert outgrown(pool, job, 200 * GIB).state is JobState.HELD
 
 
+def test_a_job_is_shown_no_larger_a_machine_than_some_host_is():
+    pool = roomy()
+    job = pool.submit(key="once", max_memory=500 * GIB)
+    assert pool.status(job).max_memory == 100 * GIB
+    assert pool.submit(key="once", max_memory=500 * GIB) == job
+    assert pool.status(pool.submit(max_memory=50 * GIB)).max_memory == 50 * GIB
+
+
 def test_growth_is_refused_where_it_cannot_happen():
     assert "release that knows `max_disk`" in refused(Code.INVALID, Pool().submit, max_disk=9 * GIB)
     assert "less than memory" in refused(Code.INVALID, roomy().submit, max_memory=GIB)

@@ -25,7 +25,11 @@ _WAITS = (
     ((202, 441), (98, 441), _POINTER, 3),  # futex and epoll_pwait2
     ((23, 270), (72,), _POINTER, 4),  # select
 )
-_TIMEOUTS = {number: row[2:] for row in _WAITS for number in row[os.uname().machine != "x86_64"]}
+_TIMEOUTS = {
+    number: (kind, place)
+    for on_x86, on_arm, kind, place in _WAITS
+    for number in (on_x86 if os.uname().machine == "x86_64" else on_arm)
+}
 
 
 def have_detached(pids: list[int], sessions: tuple[int, ...]) -> bool:

@@ -17,6 +17,7 @@ from tidepool.broker.core.jobs.family import Family
 from tidepool.broker.core.jobs.mending import Runs
 from tidepool.broker.core.jobs.notices import Notices
 from tidepool.broker.core.jobs.old_inputs import without_folders
+from tidepool.broker.core.jobs.outgrowing import within_offers
 from tidepool.broker.core.jobs.parents import UNSUCCESSFUL
 from tidepool.broker.core.jobs.records import Jobs
 from tidepool.broker.core.jobs.task_sets import listed, lowest, set_of, to_bitmap
@@ -251,6 +252,7 @@ class Admission:
         submission = self._bound(confined(submission, self._datasets.lent_to, self._jobs, self._directory))
         user, spec = submission.user, submission.spec
         demand = Demand.of(submission, spec.needs)
+        spec = within_offers(spec, demand, self._directory.offers_on(demand.campuses))
         self._accounts.get(user)
         self._old_brokers.require_readable(spec)
         if spec.notify and not rerun_of:  # whose owner could not leave it out
@@ -405,6 +407,8 @@ def _is_repeated_by(first: Submission, again: Submission) -> bool:
     if again.contents and (first.contents, first.rerun_of) == (again.contents, None):
         return True
     spec = replace(again.spec, flavour=first.spec.flavour)
+    if spec.max_memory and first.spec.max_memory:
+        spec = replace(spec, max_memory=min(spec.max_memory, first.spec.max_memory))
     if first.spec == without_datasets(first.spec):  # as 0.6.0 stored it
         spec = without_datasets(spec)
     may_be_narrowed = spec.read_jobs or any(each.dataset != "" for each in again.spec.data.values())
