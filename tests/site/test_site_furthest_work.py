@@ -1,16 +1,19 @@
 """No request, late answer, full queue or missing slot costs a job its furthest work (rules 17 and 18)."""
 
+import dataclasses
+
 import pytest
 from msgspec.structs import replace
 
 from drills.chaos.layout import MIB, grid
 from tests.chaos.scripted import LONG, Pool
 from tests.site.test_site_alone import cut_off, on_north
-from tests.site.test_site_drafts import THIN, record
+from tests.site.test_site_drafts import THIN, having, record
 from tests.site.test_site_reboots import new_pool, reboot, reboot_all, repeated, with_an_old_save
 from tests.site.test_site_trials import CRAWLING, history, queued_trial
-from tidepool.host.core.events import Lending
+from tidepool.host.core.events import Lending, PassedLimit
 from tidepool.model.errors import TidepoolError
+from tidepool.model.job import Cause, Outcome
 from tidepool.model.line import MOST_TRIALS
 from tidepool.model.views import EditRequest
 
@@ -138,3 +141,32 @@ def test_history_says_when_a_trial_was_thrown_away():
     pool.starts(job)[1].machine.kill()
     pool.until(lambda: history(pool, job)[1].ended_at)
     assert "discarded" in history(pool, job)[1].ended
+
+
+def test_a_growing_trials_size_is_recorded():
+    roomy = [dataclasses.replace(each, slot_memory=1024 * MIB) for each in grid("north", 3, 1)]
+    pool = Pool(roomy, CRAWLING, imitates_snapshots=True)
+    job = pool.submit(replace(LONG, size=32 * MIB), max_memory=1024 * MIB)
+    pool.until_state(job, "running")
+    pool.run(10)
+    reboot(pool, pool.runner(job), 5.0)
+    pool.until(lambda: len(pool.starts(job)) == 2)
+    trial, before = pool.starts(job)[1], record(pool, job).needs.memory
+    outcome = Outcome(Cause.MEMORY_LIMIT, used=before + MIB)
+    trial.machine.agent.tell(PassedLimit(job, trial.ticket, outcome))
+    pool.until(lambda: record(pool, job).needs.memory > before, 10)
+    assert record(pool, job).trial and trial.is_executing
+
+
+def test_a_reclaimed_holder_is_not_told_to_write_the_only_draft():
+    pool = new_pool()
+    job = with_an_old_save(pool)
+    others = [pool.submit(checkpoint_every=None) for _ in range(len(pool.machines) - 1)]
+    pool.until(lambda: all(pool.status(each).state == "running" for each in others))
+    pool.until(lambda: pool.status(job).draft_age_seconds < 5, 2000)
+    draft, runner = record(pool, job).draft, pool.runner(job)
+    (peer,) = (each for each in having(pool, (job, draft)) if each is not runner)
+    peer.agent._give_up_drafts = lambda: None  # it is small enough to stay
+    reclaim(peer)
+    runner.kill()
+    pool.until(lambda: record(pool, job).checkpoint.number >= draft.number, 300)

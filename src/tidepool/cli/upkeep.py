@@ -171,6 +171,8 @@ def _wait_for(troubles: Callable[[], Iterable[str]], timeout: float | None) -> N
 
 
 def _left_on(view: DrainView) -> str:
+    if view.is_cut_off and view.jobs:
+        return f"{view.campus} is out of touch, and may be running {counted(view.jobs, 'job')} on {view.name}"
     left = f"{view.name} runs {counted(view.jobs, 'job')} and holds {counted(view.copies, 'checkpoint')}"
     return left + "".join(f", and only drained hosts can resume {each}" for each in view.stranded)
 

@@ -402,6 +402,7 @@ class JobRecord(Struct, frozen=True, omit_defaults=True):
     lent: LentEpochs | None = None
     # A later capture than `draft`, that no peer has. It has used up its number, and can still be saved.
     skipped: Checkpoint | None = None
+    started_at: float | None = None  # when `runner` became that. Wall clock.
     is_cut_off: bool = False  # its runner was lost with its whole campus, and so may well be at work
 
     @property

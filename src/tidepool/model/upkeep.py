@@ -30,9 +30,10 @@ class DrainView(Struct, frozen=True):
     name: LabName | HostName
     campus: CampusName
     drained: bool
-    jobs: int  # that still run there
+    jobs: int  # that still run there, or may
     copies: int  # of saved checkpoints, on which the pool still counts
     stranded: tuple[PlatformView, ...] = ()  # that could resume there, and on no host that is not drained
+    is_cut_off: bool = False  # its campus, which may have restored any of its jobs there
 
     @property
     def is_empty(self) -> bool:

@@ -6,7 +6,7 @@ from tidepool.model.errors import UNEXPECTED
 from tidepool.model.job import FINAL_STATES, JobState
 from tidepool.model.reasons import Reason
 from tidepool.model.site_messages import Hold
-from tidepool.site.job import Job
+from tidepool.site.job import Job, ToBeHeld
 from tidepool.site.services.health import REPEATED, doubled
 from tidepool.site.state import CampusState
 
@@ -21,7 +21,7 @@ class Mishaps:
         self._state = state
 
     def note(self, job: Job, error: Exception) -> None:
-        """It is looked at again after a rest, and held if that keeps failing."""
+        """It is looked at again after a rest, and saved and held if that keeps failing."""
         state, record = self._state, job.record
         self.count += 1
         job.errors += 1
@@ -29,7 +29,12 @@ class Mishaps:
         job.rest_until = state.clock.now + doubled(REST_SECONDS[0], job.errors, REST_SECONDS[1])
         state.wake(job, job.rest_until)
         is_stopped = record.state is JobState.HELD or record.state in FINAL_STATES
-        if job.errors >= REPEATED and not (job.changing or is_stopped):
+        if job.errors >= REPEATED and not is_stopped:
             why = f"Its campus's controller keeps meeting an unexpected {type(error).__name__}."
             remedy = f"Tell your administrator, or try `tidepool release {job.id}`."
-            state.change(job, Hold(f"{why} {remedy}", Reason.POOL_ERROR))
+            hold = Hold(f"{why} {remedy}", Reason.POOL_ERROR)
+            if job.to_be_held is None:
+                job.to_be_held, job.rest_until = ToBeHeld(hold, state.clock.now), 0.0
+                state.mark(job)
+            elif not job.changing:  # so it cannot be saved either
+                state.change(job, hold)

@@ -74,8 +74,8 @@ class Records:
         state = self._state
         while state.own_changes:
             job, action = state.own_changes.pop()
-            offset = state.clock.wall_offset if state.leader_offset is None else state.leader_offset
-            self._update(job, ahead.changed(job.recorded, action, job.author, state.clock.now + offset))
+            wall = state.clock.now + state.wall_offset
+            self._update(job, ahead.changed(job.recorded, action, job.author, wall))
             job.changing = False
             state.mark(job)
 
@@ -138,6 +138,8 @@ class Records:
                 job.run.follow_clock(age, state.clock.now)
             if instance.epoch:
                 job.run.note_pauses(instance.paused_seconds)
+                if job.save.asked:
+                    job.save.asked.has_run(instance.epoch, instance.ran_seconds)
                 for capture in job.save.captures:
                     capture.took_place_by(job.run.capture_of(capture.proposal).at)
         elif instance:
@@ -175,7 +177,9 @@ class Records:
         job.record, job.recorded = record, recorded
         run, now = job.run, state.clock.now
         if record.checkpoint != old.checkpoint:
-            job.save.committed(now, (run.started_at or now) if before.trial else -inf)
+            # A trial has done nothing since its origin's safe point but what it has since its start.
+            started_at = (run.started_at or now) if before.trial else -inf
+            job.save.committed(now, max(self._safe_point_of(job), started_at))
             job.shedding, job.recalled_at = {}, {}
             run.failed_trials, job.errors = set(), 0
             for host in state.present.get(job.id, ()) if before.trial else ():
@@ -184,6 +188,8 @@ class Records:
             state.health.saved(job)
         if old.state is JobState.HELD and record.state is not JobState.HELD:
             job.errors, job.rest_until = 0, 0.0
+        if record.state is JobState.HELD or record.state in FINAL_STATES:
+            job.to_be_held = None
         if record.failures > old.failures:
             state.health.retried(job)
         if (record.draft, record.skipped) != (old.draft, old.skipped):
@@ -206,6 +212,15 @@ class Records:
             has_caught_up = earlier and earlier is not before and _concerns(holding, earlier, job.ledger)
             if has_caught_up or _concerns(holding, before, recorded):
                 self.tell(job, host)
+
+    def _safe_point_of(self, job: Job) -> float:
+        """Of the saved checkpoint, which need not be the capture in hand: its answer may have been lost."""
+        saved, now = job.record.saved, self._state.clock.now
+        if saved is None:
+            return now
+        known = (each for each in (job.save.latest, *job.save.captures) if each)
+        times = (each.at for each in known if each.proposal.checkpoint == saved.checkpoint)
+        return next(times, min(now, saved.captured_at - self._state.wall_offset))
 
     def _top_changed(self, job: Job, before: JobRecord) -> None:
         """Another instance is at the top of the job's line: a new one, or one whose trial was dropped."""

@@ -55,6 +55,11 @@ class CampusState:
 
     # What is known
 
+    @property
+    def wall_offset(self) -> float:
+        """From our clock to the times in records."""
+        return self.clock.wall_offset if self.leader_offset is None else self.leader_offset
+
     def named(self, names: Iterable[HostName]) -> list[Host]:
         return [self.fleet.hosts[name] for name in names]
 

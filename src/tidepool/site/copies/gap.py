@@ -53,6 +53,8 @@ class Gap:
         if capture is None or copy.checkpoint != capture.proposal.checkpoint:
             size = min(job.size, (host.has_base(job.id) and job.pace.delta_size) or job.size)
         elif host.can_send(job.id, copy.checkpoint) and not job.only_lends(host, copy.checkpoint):
+            if not host.state.is_lent:
+                return False  # it may not write, and one of 0.6.0 would drop the draft instead
             state.order(host, Persist(job.id, copy.checkpoint))
             state.clock.again_in(state.tuning.retry_seconds)
             return True

@@ -66,7 +66,14 @@ class Asked:
     version: int
     at: float
     at_risk: float  # the seconds of work that were not saved then
+    epoch: int = 0  # of the instance that was at work then
+    ran_seconds: float = 0.0  # at most, by its own clock
     has_tried_draft: bool = False
+
+    def has_run(self, epoch: int, seconds: float) -> None:
+        """By a later report. It may have stood still since the one before."""
+        if epoch == self.epoch:
+            self.ran_seconds = min(self.ran_seconds, seconds)
 
     def try_draft(self) -> bool:
         """True the first time only."""
@@ -150,9 +157,8 @@ class SaveState:
     def give_up(self) -> None:
         self._go("give_up")
 
-    def committed(self, now: float, started_at: float = -inf) -> None:
-        """`started_at` is that of a trial, whose origin it may be."""
-        self.safe_at, self.saved_at = max(self.capture.at, started_at) if self.capture else now, now
+    def committed(self, now: float, safe_at: float = -inf) -> None:
+        self.safe_at, self.saved_at = safe_at, now
         self.wanted_since, self.shelved, self.owes_whole = None, None, False
         self._go("committed")
 

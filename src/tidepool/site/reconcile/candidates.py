@@ -232,7 +232,8 @@ class Candidates:
             lent = host.offer.total.disk if host.offer else 0
             if disk_lent_to_mounts(job.record.needs.disk, job.spec, lent) and self._holds_for_disk(job, lent):
                 return
-        if not self._another_may_run(job, instance) and health.cannot_be_set_up(job):
+        # A hold closes the epoch, so a draft is saved first, and the next failure is from that.
+        if not (job.run.from_draft or self._another_may_run(job, instance)) and health.cannot_be_set_up(job):
             tried = counted(len(health.failed_on(job)), "host")
             reason = f"It could not be set up on any of {tried}: {outcome.detail}"
             health.blame(job)

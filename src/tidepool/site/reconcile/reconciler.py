@@ -50,6 +50,10 @@ class Reconciler:
             if _is_ahead(job) and not self._state.is_alone:
                 job.offered = job.recorded
                 self._state.change(job, CatchUp(job.recorded))
+            elif job.to_be_held and not self._state.is_alone:
+                if not (self._running.saves_before_hold(job, job.to_be_held.since) or job.changing):
+                    self._state.change(job, job.to_be_held.hold)
+                return clock.deadline
             elif not self._state.is_alone:
                 self.exports.step(job)
             if not job.changing:

@@ -14,6 +14,7 @@ from tidepool.site.services.detector import Verdict
 from tidepool.site.state import CampusState
 
 LEAST_SECONDS = 2.0
+CLOCKS_SECONDS = 0.05  # by which ours may have gained on a host's since its last report
 TROUBLE_SECONDS = 10.0  # what declines a snapshot often lasts a moment
 CAPTURE_SECONDS = 120.0
 SLOW_SNAPSHOT = "A snapshot has been under way"  # as hosts begin that trouble, which says that one will come
@@ -25,7 +26,8 @@ def follow_request(state: CampusState, job: Job) -> None:
     if request is None or state.is_alone:
         save.follow_request(None)
     elif save.asked is None or save.asked.version != request.version:
-        save.follow_request(Asked(request.version, now, job.unsaved_seconds(now)))
+        ran = 0.0 if job.run.started_at is None else min(now - job.run.started_at, job.run.ran_at_most)
+        save.follow_request(Asked(request.version, now, job.unsaved_seconds(now), job.record.epoch, ran))
 
 
 def answers(state: CampusState, saving: Saving, job: Job, host: Host, instance: InstanceReport) -> bool:
@@ -60,7 +62,11 @@ def _is_met(job: Job, asked: Asked) -> bool:
     saved = job.record.saved
     if saved is None or job.trial:
         return False
-    return saved.end is not None or job.save.saved_at > asked.at <= job.save.safe_at
+    # Its date is a guess from reports, and its running time is a fact.
+    is_older = (
+        saved.checkpoint.epoch == asked.epoch and saved.ran_seconds < asked.ran_seconds - CLOCKS_SECONDS
+    )
+    return saved.end is not None or (not is_older and job.save.saved_at > asked.at <= job.save.safe_at)
 
 
 def is_overdue(job: Job, asked: Asked, trouble: str, state: CampusState) -> bool:

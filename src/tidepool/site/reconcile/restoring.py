@@ -21,6 +21,8 @@ from tidepool.site.reconcile.moves import Move
 from tidepool.site.reconcile.queue import SlotQueue
 from tidepool.site.state import CampusState
 
+# Times the unsaved work, so a takeover costs at most 5% of a cut. Waiting only delays the trial's output.
+CUT_PATIENCE = 20
 RIVAL_GONE_SECONDS = 100.0  # a clone that is turned away calls again within 30 s, for as long as it runs
 _KEEP_CANDIDATE = (RunPhase.PREPARING, RunPhase.MOVING, RunPhase.GRACE)
 _MAY_MOVE = (RunPhase.RUNNING, RunPhase.MOVING, RunPhase.SPECULATIVE)
@@ -205,6 +207,16 @@ class Restoring:
         elif state.clock.reached(latest_arrival + state.tuning.recheck_seconds):
             # Not sooner, since a host that arrives empty may be a clone, with its twin just behind it.
             state.change(job, Hold(reasons.all_gone(checkpoint), Reason.ALL_COPIES_GONE))
+
+    def outwaits_cut(self, job: Job, since: float) -> bool:
+        """A wholly silent campus may be at work. Then a takeover elsewhere undoes all that is not saved."""
+        state, record = self._state, job.recorded
+        if any(lab.in_touch for lab in state.fleet.home_labs):
+            return False
+        safe_at = record.saved.captured_at if record.saved else record.started_at  # 0.6.0 did not note that
+        unsaved = inf if safe_at is None else since + state.wall_offset - safe_at
+        patience = min(CUT_PATIENCE * unsaved, state.tuning.oldest_save_seconds)
+        return unsaved > state.tuning.usual_trial_seconds and not state.clock.reached(since + patience)
 
     def may_take_over(
         self, lost: Host, started_at: float | None, successor: Host, counted_from: float, unsaved: float

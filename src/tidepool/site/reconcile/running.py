@@ -8,6 +8,7 @@ from tidepool.model.reasons import Reason
 from tidepool.model.site_messages import End, Grow
 from tidepool.site.copies.keeper import Keeper
 from tidepool.site.copies.origins import left_behind
+from tidepool.site.copies.save import Asked
 from tidepool.site.copies.saving import Saving
 from tidepool.site.fleet import Host
 from tidepool.site.job import Job, RunPhase
@@ -77,6 +78,25 @@ class Running:
             else:
                 self._step_lost(job, placement, runner, instance)
             requests.answer_unless_rescued(state, job, runner)
+
+    def saves_before_hold(self, job: Job, since: float) -> bool:
+        """The least that saves its work up to then. False once that is done, or is not worth waiting for."""
+        state, placement, runner = self._state, job.record.runner, self._state.runner_of(job)
+        if placement is None or runner is None:
+            return False
+        job.run.may_be_adopted, instance = True, job.instance_of(placement, runner)
+        self._candidates.abandon(job)
+        if not (runner.in_touch and instance and not instance.ending):
+            return self._rescue.saves_first(job, runner)
+        asked = Asked(0, since, job.unsaved_seconds(since))
+        if job.save.safe_at >= since or requests.is_overdue(job, asked, instance.trouble, state):
+            return False
+        job.run.move_after = since  # so a draft will not do
+        self._saving.take(job, runner, instance)
+        if job.save.capture:
+            return self._saving.advance(job, job.save.capture, runner)
+        self._saving.order_next(job, placement.epoch, runner, 0, at_once=True)
+        return True
 
     def _step_alive(self, job: Job, placement: Placement, runner: Host, instance: InstanceReport) -> None:
         state = self._state
@@ -251,7 +271,7 @@ class Running:
             state.change(job, End(placement.epoch, ending, instance.ran_seconds, last, doubted))
 
     def _replace(self, job: Job, runner: Host) -> None:
-        state, saved = self._state, job.record.saved
+        state = self._state
         verdict = state.detector.verdict(runner)
         if self._may_be_a_clone(job, runner, verdict):
             self._restoring.enter(job, RunPhase.GRACE)
@@ -263,11 +283,18 @@ class Running:
                 state.note(job, JobState.RESTORING, *reasons.lost_on(runner))
         elif verdict is Verdict.UNKNOWN:
             self._restoring.enter(job, RunPhase.GRACE)
-        elif state.detector.is_cut_off() and not (saved and state.holders(job, saved.checkpoint)):
+        elif self._awaits_campus(job, runner):
             self._restoring.enter(job, RunPhase.GRACE)
             state.note(job, job.record.state, *reasons.CUT_OFF)
         else:
             self._restoring.step(job, runner, is_dead=False)
+
+    def _awaits_campus(self, job: Job, runner: Host) -> bool:
+        """While nothing can run on trial in its place."""
+        state, saved = self._state, job.record.checkpoint
+        if saved and not state.holders(job, saved):
+            return state.detector.is_cut_off()
+        return not job.run.may_try(state.is_alone) and self._restoring.outwaits_cut(job, runner.since)
 
 
 def _platform_of_next_save(job: Job, placement: Placement, runner: Host) -> Platform | None:

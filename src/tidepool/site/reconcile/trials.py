@@ -24,8 +24,6 @@ from tidepool.site.reconcile.restoring import Restoring
 from tidepool.site.reconcile.returns import parked_on
 from tidepool.site.state import CampusState
 
-# Times the unsaved work, so a takeover costs at most 5% of a cut. Waiting only delays the trial's output.
-CUT_PATIENCE = 20
 LEAST_LEAD_SECONDS = 0.1
 PAUSE_SHARE = 0.1  # of the work that only a silent trial has
 
@@ -124,14 +122,7 @@ class Trials:
         return self._restoring.may_take_over(lost, since, host, counted_from, trials[0].behind)
 
     def _outwaits_cut(self, job: Job, host: Host) -> bool:
-        """A wholly silent campus may be at work. Then an adoption elsewhere undoes all that is not saved."""
-        state, saved = self._state, job.recorded.saved
-        if host.local or saved is None or any(lab.in_touch for lab in state.fleet.home_labs):
-            return False
-        since = job.run.on_trial_since
-        unsaved = since + (state.leader_offset or state.clock.wall_offset) - saved.captured_at
-        patience = min(CUT_PATIENCE * unsaved, state.tuning.oldest_save_seconds)
-        return unsaved > state.tuning.usual_trial_seconds and not state.clock.reached(since + patience)
+        return not host.local and self._restoring.outwaits_cut(job, job.run.on_trial_since)
 
     def run(self, job: Job, trial: Trial, host: Host, instance: InstanceReport) -> None:
         state, run, rival = self._state, job.run, self._rival(job, host, instance)
@@ -190,6 +181,7 @@ class Trials:
         saving.take(job, host, instance)
         if capture := save.capture:
             is_savable = saving.advance(job, capture, host) and not is_walled_in(state, job)
+            is_savable &= with_receipts(job, capture.proposal, host) is not None
             wants_capture = not job.changing and saving.wants_newer(job, capture)
         else:
             wants_capture = not saving.waits_for_repair(job, host)

@@ -29,6 +29,7 @@ from tidepool.model.job import (
     Cause,
     Checkpoint,
     Ending,
+    Head,
     JobRecord,
     JobState,
     Outcome,
@@ -205,18 +206,21 @@ class Changes:
         return replace(new, version=record.version + 1, draft_proposal=kept(new.draft_proposal))
 
     def _abridged(self, record: JobRecord, proposal: Proposal) -> Proposal | None:
-        """With one receipt for each stream, so that the record stays small. None if it cannot be saved."""
-        shown, goal = beyond(record.output, proposal.receipts), proposal.output
-        if proposal.carries_output:
-            leading, goal = chain(record.output, shown, goal)
-            shown = tuple(leading)
-        try:
-            self._check_chain(record, shown, goal)
-        except RefusedError:
+        """With one receipt for each stretch, so that the record stays small. None if it cannot be saved."""
+        shown, series = beyond(record.output, proposal.receipts), self._storage.series
+        if not all(self._signer.made_segment(record.id, each, series) for each in shown):
             return None
-        steps = ((each, record.output.head(each), goal.head(each)) for each in Stream)
-        receipts = (self._signer.segment(record.id, *step, self._storage.series) for step in steps)
-        return replace(proposal, receipts=beyond(record.output, receipts))
+        if not (
+            proposal.carries_output or chain(record.output, shown, proposal.output)[1] == proposal.output
+        ):
+            return None
+        runs: list[tuple[Stream, Head, Head]] = []  # what it carries may lie between two of them
+        for each in sorted(shown, key=lambda each: (each.stream, each.before.length)):
+            is_next = bool(runs) and (runs[-1][0], runs[-1][2]) == (each.stream, each.before)
+            runs.append((each.stream, runs.pop()[1] if is_next else each.before, each.after))
+        return replace(
+            proposal, receipts=tuple(self._signer.segment(record.id, *run, series) for run in runs)
+        )
 
     def _rests_on_a_lost_disk(self, record: JobRecord, action: Save | End) -> bool:
         series = self._storage.series
@@ -302,7 +306,8 @@ class Changes:
         if line.trials_of(record)[-1].origin != record.checkpoint:
             for placement in (*line.placements_of(record), *line.left_out(record)):
                 self._host(placement.host)  # a revoked host's work is not taken
-        return replace(transitions.adopted(record), campus=self._host(record.trial.host).campus)
+        campus = self._host(record.trial.host).campus
+        return replace(transitions.adopted(record), campus=campus, started_at=self._clock.wall)
 
     def _claim(self, record: JobRecord, spec: JobSpec, claim: Claim) -> JobRecord:
         host, version = self._host(claim.host), record.version + 1
@@ -336,6 +341,7 @@ class Changes:
             epoch=placement.epoch,
             last_epoch=placement.epoch,
             runner=placement,
+            started_at=self._clock.wall,
             has_lost_end=False,
             salvaged_end=None,
         )

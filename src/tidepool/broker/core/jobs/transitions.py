@@ -67,6 +67,7 @@ def closed(
         reason_code=code,
         lost_at=None,
         is_cut_off=False,
+        started_at=None,
         runner=None,
         trial=None,
         trials=(),

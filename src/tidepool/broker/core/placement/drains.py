@@ -7,6 +7,8 @@ from tidepool.broker.core.placement.dispatch import Dispatcher
 from tidepool.broker.core.placement.placed import placed_jobs
 from tidepool.broker.core.placement.platforms import platforms_in_use, stranded_by_drains
 from tidepool.model.ids import CampusName, HostName
+from tidepool.model.job import FINAL_STATES, JobState
+from tidepool.model.line import placements_of
 from tidepool.model.upkeep import DrainView, PlatformView, no_such_place
 
 
@@ -38,6 +40,11 @@ class Drainer:
                 return campus
         raise no_such_place(name)
 
+    def _is_cut_off(self, campus: CampusName) -> bool:
+        """Its controller may then be starting trials that the ledger knows nothing of."""
+        lines = (line for line in self._directory.lines.values() if line.campus == campus)
+        return not any(self._dispatcher.state_as_known(campus, line.state).in_touch for line in lines)
+
     def _views(self, places: dict[str, CampusName]) -> tuple[DrainView, ...]:
         jobs, copies = dict.fromkeys(places, 0), dict.fromkeys(places, 0)
 
@@ -45,9 +52,12 @@ class Drainer:
             line = self._directory.usable(host)
             return [name for name in (line.name, line.lab) if name in places] if line else []
 
+        cut_off = set(filter(self._is_cut_off, set(places.values())))
         for _, record in placed_jobs(self._jobs) if places else ():
-            running = (placement.host for placement in (record.runner, record.trial) if placement)
-            for name in {name for host in running for name in places_of(host)}:
+            running = {name for placement in placements_of(record) for name in places_of(placement.host)}
+            if record.campus in cut_off and record.state not in (*FINAL_STATES, JobState.HELD):
+                running.update(name for name, campus in places.items() if campus == record.campus)
+            for name in running:
                 jobs[name] += 1
             are_gone = record.has_no_copy_left or record.has_outlived_its_copies
             for holder in () if are_gone else record.holders:
@@ -59,6 +69,14 @@ class Drainer:
             return tuple(view for view, suitable in in_use if name in suitable)
 
         return tuple(
-            DrainView(name, campus, name in self._members.drained, jobs[name], copies[name], stranded(name))
+            DrainView(
+                name,
+                campus,
+                name in self._members.drained,
+                jobs[name],
+                copies[name],
+                stranded(name),
+                campus in cut_off,
+            )
             for name, campus in sorted(places.items())
         )

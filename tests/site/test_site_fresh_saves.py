@@ -1,0 +1,78 @@
+"""A request is met only by a capture that was taken after it, and the pool's own holds save first."""
+
+import pytest
+
+from drills.chaos.layout import grid
+from tests.chaos.scripted import Pool
+from tests.site.test_site_alone import cut_off
+from tests.site.test_site_drafts import record
+from tests.site.test_site_reboots import new_pool, with_an_old_save
+from tidepool.host.core import events
+from tidepool.site.links.exports import Exports
+
+
+def held_with(pool, job):
+    pool.until_state(job, "held", 600)
+    pool.run(1)
+    return len(pool.oracle.output(record(pool, job)))
+
+
+def hold(pool, job):
+    pool.call(lambda core: core.control.save("ada", job, then_hold=True))
+    return len(pool.starts(job)[-1].lines)
+
+
+def with_a_slow_save():
+    pool = Pool(grid("north", 4, 1), imitates_snapshots=True)
+    job = pool.saved_job(checkpoint_every=60.0)
+    runner = pool.runner(job)
+    pool.barriers.rates[runner.node] = 1e4
+    pool.until(lambda: runner.agent.peers.sessions)
+    return pool, job, runner
+
+
+def test_a_hold_does_not_take_an_older_save_whose_answer_was_lost():
+    pool, job, runner = with_a_slow_save()
+    pool.run(5)
+    done, saved = hold(pool, job), record(pool, job).checkpoint
+    pool.run(1)
+    del pool.barriers.rates[runner.node]
+    assert pool.run_until(lambda: record(pool, job).checkpoint != saved, 300, step=0.0005)
+    cut_off(pool)
+    pool.run(15)
+    pool.heal()
+    assert held_with(pool, job) >= done
+
+
+def test_a_hold_does_not_take_an_older_save_of_a_job_that_has_since_stood_still():
+    pool = Pool(grid("north", 4, 1), imitates_snapshots=True)
+    job = pool.saved_job(checkpoint_every=60.0)
+    agent, names = pool.runner(job).agent, (job, pool.starts(job)[0].ticket)
+    instance = agent.core._shares[job].instance
+    pool.cut([pool.runner(job).node], list(pool.brokers))  # so its next capture waits for the vault
+    pool.until(lambda: instance.save.is_capturing)
+    pool.run(4)
+    agent.tell(events.Uploading(*names, 1))
+    agent.tell(events.Stood(*names))
+    done = len(pool.starts(job)[0].lines)
+    pool.run(2)
+    hold(pool, job)
+    pool.run(8)
+    for size in (2, 0):
+        agent.tell(events.WentOn(*names))
+        agent.tell(events.Uploading(*names, size))
+        pool.run(1.5)
+    pool.heal()
+    assert held_with(pool, job) >= done
+
+
+@pytest.mark.parametrize("loses_host", [False, True])
+def test_a_job_that_trips_its_controller_is_saved_before_it_is_held(monkeypatch, loses_host):
+    job = with_an_old_save(pool := new_pool())
+    pool.may_err, saved, draft = True, record(pool, job).checkpoint, record(pool, job).draft
+    monkeypatch.setattr(Exports, "step", lambda *_: 1 / 0)
+    if loses_host:
+        pool.runner(job).kill()
+    held_with(pool, job)
+    assert record(pool, job).reason_code == "pool_error"
+    assert record(pool, job).checkpoint.number >= draft.number > saved.number

@@ -1,0 +1,105 @@
+"""What the rest of the pool does about a campus that is cut off, and about trials that cannot be adopted."""
+
+from math import inf
+
+import pytest
+from msgspec.structs import replace
+
+from drills.chaos.layout import MIB, grid
+from tests.chaos.scripted import LONG, Pool
+from tests.site.test_site_alone import cut_off, on_north, with_a_holder_on_south
+from tests.site.test_site_drafts import record
+from tests.site.test_site_trials import history
+from tidepool.host.core.events import CutOff
+
+
+def known(pool, job, campus="north"):
+    return pool.controllers["north-site"].core._campuses[campus].state.jobs[job]
+
+
+def on_trial_on_south(seconds=100):
+    pool, job, south = with_a_holder_on_south(checkpoint_every=None)
+    known(pool, job).rest_until = inf  # no more saves
+    pool.run(seconds)
+    cut_off(pool)
+    pool.until(lambda: any(each.machine in south for each in pool.starts(job)))
+    pool.run(20)
+    return pool, job, next(each for each in pool.starts(job) if each.machine in south)
+
+
+def test_a_job_with_nothing_saved_runs_on_trial_elsewhere_and_keeps_its_first_instance():
+    pool = Pool([*grid("north", 3, 1), *grid("south", 3, 1)])
+    south = [each for each in pool.machines.values() if each.desktop.campus == "south"]
+    for machine in south:
+        machine.lend(False)
+    pool.run(5)
+    job = pool.submit(replace(LONG, safe_every=0), checkpoint_every=None)
+    pool.run(100)
+    for machine in south:
+        machine.lend(True)
+    pool.run(5)
+    assert record(pool, job).saved is None
+    cut_off(pool)
+    pool.until(lambda: len(pool.starts(job)) == 2, 30)
+    pool.run(1000)
+    pool.heal()
+    pool.until(lambda: not pool.starts(job)[1].is_executing)
+    pool.finish(job)
+    assert record(pool, job).epoch == 1
+
+
+def test_a_failed_trial_does_not_shorten_the_wait_for_a_cut_off_campus():
+    pool, job, trial = on_trial_on_south()
+    state = pool.controllers["south-site"].core._campuses["north"].state
+    state.jobs[job].run.failed_trials.add("earlier")
+    trial.machine.kill()
+    pool.run(1000)
+    assert record(pool, job).epoch == 1
+
+
+@pytest.mark.parametrize("then_hold", [False, True])
+def test_a_request_is_answered_while_its_job_is_on_trial_for_a_cut_off_campus(then_hold):
+    pool, job, trial = on_trial_on_south()
+    pool.call(lambda core: core.control.save("ada", job, then_hold=then_hold))
+    pool.until(lambda: record(pool, job).save_request.has_failed, 20)
+    pool.run(5)
+    assert (record(pool, job).state == "held", trial.is_executing) == (then_hold, not then_hold)
+
+
+def test_such_a_trial_leaves_a_drained_host_with_its_work():
+    pool, job, trial = on_trial_on_south(200)
+    pool.run(100)
+    pool.call(lambda core: core.drainer.set(trial.machine.node, True))
+    pool.until(lambda: pool.starts(job)[-1] is not trial and pool.starts(job)[-1].is_executing, 60)
+    assert not trial.is_executing and len(trial.lines) - len(pool.starts(job)[-1].began_with) < 5
+
+
+@pytest.mark.parametrize("has_ended", [False, True])
+def test_a_trial_leaves_a_host_that_reaches_no_broker(has_ended):
+    pool = Pool(grid("north", 5, 1), imitates_snapshots=True)
+    job = pool.saved_job(replace(LONG, size=4 * MIB))
+    cut_off(pool)
+    pool.run(30)
+    pool.runner(job).kill()
+    pool.until(lambda: len(pool.starts(job)) == 2)
+    pool.run(20)
+    pool.heal()
+    pool.cut([(trial := pool.starts(job)[1]).machine.node], list(pool.brokers))
+    pool.jobs_linger = not has_ended
+    pool.run(20)
+    trial.machine.has_been_broken = True
+    trial.machine.agent.tell(CutOff(True))
+    pool.until(lambda: record(pool, job).epoch > trial.epoch, 240)
+    pool.finish(job)
+    assert len(set(trial.lines) - set(pool.oracle.output(record(pool, job)))) < 5
+    assert "could not reach any broker" in history(pool, job)[1].ended
+
+
+def test_no_host_of_a_cut_off_campus_is_called_empty_while_that_has_jobs():
+    pool, job = on_north(grid("north", 5, 1))
+    idle = next(each for each in pool.machines.values() if each not in (pool.runner(job), *pool.holders(job)))
+    cut_off(pool)
+    pool.run(20)
+    assert not pool.call(lambda core: core.drainer.set(idle.node, True)).is_empty
+    pool.heal()
+    pool.until(lambda: pool.leader.drainer.views()[0].is_empty)
