@@ -1,6 +1,6 @@
 # 9720: a save that was in flight as a cut-off began cost the job all its work of the cut
 
-State: partly fixed. It cost time, and no answer.
+State: fixed. It cost time, and no answer.
 
 **Found by** a tester with three hosts, who paused the broker and then killed a job's host. In two of three tries the job's trial was dropped the moment that the broker was back. Three more real tries showed it once: the trial had started from checkpoint 3, and the ledger woke with a save of checkpoint 4 in its socket.
 
@@ -9,7 +9,7 @@ The fault simulation could not see it. Its check of rule 6 demanded the same thi
 
 **Fix.** The runner must still be the same. A trial is then taken in if it started from what the ledger has saved, or from a later draft of that runner's, since it has all that the save had. The check now asks the trial's real lines for that.
 
-**Left.** A host that goes before it has offered the unanswered capture as a draft leaves only the save before. A trial from that is still discarded. That case is an expected failure in `tests/site/test_site_alone.py`.
+**The rest.** A host that went before it had offered the unanswered capture as a draft left only the save before, as the controller had let go of that capture. It now stays [one of the job's origins](../furthest-work.md), since its two holders have it. `tests/site/test_site_alone.py` has all three moments.
 
 **With three hosts the tester's job still goes back.** Once one is dead no two others can hold a trial's line, so the trial starts from the last save that its controller knows of, and a later save rightly discards it.
 

@@ -174,6 +174,7 @@ def a_runner_saves_behind_its_old_controllers_back():
     runner, holders = pool.runner(job), pool.holders(job)
     north = [each for each in pool.machines.values() if each.desktop.campus == "north"]
     spare = next(each for each in north if each not in (runner, *holders))
+    pool.run(0.5)  # so that its controller has heard of the save, and the trial is from that
     pool.cut(["north-site", spare.node, holders[0].node])
     pool.until(lambda: len(pool.starts(job)) == 2)
     pool.run(150)  # until the old controller's connection to the runner is gone for good

@@ -1,13 +1,15 @@
 """A request is met only by a capture that was taken after it, and the pool's own holds save first."""
 
 import pytest
+from msgspec.structs import replace
 
-from drills.chaos.layout import grid
-from tests.chaos.scripted import Pool
+from drills.chaos.layout import MIB, grid
+from tests.chaos.scripted import LONG, Pool
 from tests.site.test_site_alone import cut_off
 from tests.site.test_site_drafts import record
 from tests.site.test_site_reboots import new_pool, with_an_old_save
 from tidepool.host.core import events
+from tidepool.model.views import ReleaseRequest
 from tidepool.site.links.exports import Exports
 
 
@@ -76,3 +78,24 @@ def test_a_job_that_trips_its_controller_is_saved_before_it_is_held(monkeypatch,
     held_with(pool, job)
     assert record(pool, job).reason_code == "pool_error"
     assert record(pool, job).checkpoint.number >= draft.number > saved.number
+
+
+def test_a_hold_saves_a_trial_that_has_no_runner_below_it():
+    pool = Pool(grid("north", 4, 1), imitates_snapshots=True)
+    job = pool.saved_job(replace(LONG, size=16 * MIB))
+    pool.call(lambda core: core.control.hold("ada", job))
+    pool.extra_prepare_seconds = 5.0
+    pool.call(lambda core: core.control.release("ada", job, ReleaseRequest()))
+    pool.until_state(job, "restoring")
+    pool.run(1)
+    cut_off(pool)
+    pool.until(lambda: len(pool.starts(job)) == 2)
+    pool.run(30)
+    pool.starts(job)[1].machine.kill()
+    pool.until(lambda: len(pool.starts(job)) == 3)
+    pool.barriers.rates[pool.starts(job)[2].machine.node] = 1e6
+    pool.heal()
+    pool.until(lambda: record(pool, job).trial)
+    assert record(pool, job).runner is None and pool.status(job).at_risk_seconds > 20
+    done = hold(pool, job)
+    assert held_with(pool, job) >= done

@@ -525,6 +525,8 @@ def _note(record: JobRecord, note: Note, wall: float) -> JobRecord:
     is_lost = note.lost_seconds is not None or seeks_host
     lost_at = wall - (note.lost_seconds or 0.0)
     noted = line.without_top(record) if note.void_trial else record
+    if record.trial and not (noted.trial or noted.runner):  # nothing is left to answer it
+        noted = replace(noted, save_request=transitions.unmet(record.save_request))
     if noted.trials:
         *below, top = noted.trials
         top = replace(top, lost_at=None if note.code == Reason.ON_TRIAL else top.lost_at or lost_at)

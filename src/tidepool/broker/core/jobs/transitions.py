@@ -111,7 +111,7 @@ def asked_to_save(record: JobRecord, hold: str = "") -> JobRecord:
 
 
 def has_unsaved_work(record: JobRecord) -> bool:
-    return record.runner is not None and not (record.saved and record.saved.end)
+    return bool(record.runner or record.trial) and not (record.saved and record.saved.end)
 
 
 def waiting_state(record: JobRecord) -> JobState:
