@@ -1,6 +1,6 @@
 # 11028: a call went on without a file beside its module
 
-State: fixed. Found by independent testing of connectors.
+State: open. The wrong answer is now a failure that names the file. Found by independent testing of connectors.
 
 **Seen.** `ConfigParser.read` and `exists` of a path made from `__file__` found nothing, and `pkgutil.iter_modules` none of a package's modules. The call succeeded.
 
@@ -8,6 +8,6 @@ State: fixed. Found by independent testing of connectors.
 
 **Fix.** A call brings the names beside its modules. If it looks at one of those by the caller's path, it fails and says to use a relative one, even if it catches the error. `pkgutil` is told of the modules.
 
-**Cost.** Such a call fails where it could have been right, which is [7610](7610-programs-that-fail-aloud.md). Looks by compiled code are not seen.
+**Left.** Such a call fails where it could have been right, as in [7610](7610-programs-that-fail-aloud.md), and looks by compiled code are not seen. Redirecting Python's own opens would miss those too. With the job's directory at the caller's path, a listing of it would lack the unsent files in silence. Neither was built.
 
-**Test.** `test_a_call_gives_what_it_would_at_home[files beside a module]` and `[modules of a package]`.
+**Test.** `test_a_call_gives_what_it_would_at_home[files beside a module]` and `[modules of a package]`. `test_a_call_finds_an_input_beside_its_module` is an expected failure.
