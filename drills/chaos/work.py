@@ -196,11 +196,14 @@ class WorkAccount:
         if machine.is_revoked or machine.silent_until >= since:
             return True
         sites = {f"{each.desktop.campus}-site" for each in (machine, target) if each}
-        paths = [{machine.node, other} for other in (*sites, target and target.node)]
+        controllers = (f"{campus}-site" for campus in self._world.layout.campuses)  # any may stand in
+        paths = [{machine.node, other} for other in (*controllers, target and target.node)]
         if target is None or len(sites) > 1:
             brokers = [f"broker{number + 1}" for number in range(self._world.layout.brokers)]
             paths += [{site, broker} for site in sites for broker in brokers]
-        return any(at >= since and set(path) in paths for path, at in self._world.network.stalled_at.items())
+        network = self._world.network
+        stalled = (*network.blocked, *(path for path, at in network.stalled_at.items() if at >= since))
+        return any(set(path) in paths for path in stalled)
 
     def _can_capture(self, run: Run) -> bool:
         machine, program = run.machine, run.program

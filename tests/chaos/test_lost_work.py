@@ -1,0 +1,83 @@
+"""Work that the pool itself throws away is seen (rules 17 to 19), and no other is blamed on it."""
+
+from dataclasses import replace as changed
+
+import pytest
+from msgspec.structs import replace
+
+from drills.chaos.layout import grid
+from drills.chaos.trial import run_seed
+from drills.chaos.verdict import Broken
+from tests.chaos.scripted import Pool
+from tests.site.test_site_drafts import THIN
+from tests.site.test_site_trials import drafted_job
+from tidepool.broker.core.reports import Reports
+from tidepool.host.core import HostCore
+from tidepool.host.core.events import Going
+from tidepool.site.fleet import Host
+
+
+def strict_pool(**tuning):
+    desktops = tuple(changed(each, sees_signals=True) for each in grid("north", 3, 3))
+    pool = Pool(desktops, THIN, imitates_snapshots=True, **tuning)
+    pool.oracle.work.is_binding = True
+    return pool
+
+
+def its_host_loses_power(take_out):
+    pool = strict_pool(link_fill=0.02)
+    job = drafted_job(pool)
+    take_out()
+    pool.runner(job).power_off()
+    pool.until(lambda: len(pool.starts(job)) > 1, 600)
+    pool.finish(job)
+
+
+def its_host_reboots(take_out):
+    pool = strict_pool()
+    job = pool.saved_job(checkpoint_every=500.0)
+    pool.run(100)
+    take_out()
+    runner = pool.runner(job)
+    runner.stop_agent(Going.REBOOT, lambda: pool.clock.after(5.0, runner.start))
+    pool.until(lambda: len(pool.starts(job)) > 1, 600)
+    pool.finish(job)
+
+
+def drafts_are_passed_over(patch):
+    patch(Host, "can_send", Host.has_copy)
+
+
+def a_host_leaves_at_once(patch):
+    patch(HostCore, "may_leave", lambda *_, **__: True)
+
+
+@pytest.mark.parametrize(
+    ("story", "mutant"),
+    [
+        (its_host_loses_power, drafts_are_passed_over),
+        (its_host_reboots, a_host_leaves_at_once),
+    ],
+)
+def test_the_account_objects_when_a_rule_is_taken_out(monkeypatch, story, mutant):
+    story(lambda: None)
+    with pytest.raises(Broken, match="rule 17"):
+        story(lambda: mutant(monkeypatch.setattr))
+
+
+def test_a_status_that_leaves_a_trials_work_out_is_caught(monkeypatch):
+    status = Reports.status
+
+    def without_trials(reports, user, job):
+        view = status(reports, user, job)
+        return replace(view, at_risk_seconds=0.0) if view.reason_code == "on_trial" else view
+
+    monkeypatch.setattr(Reports, "status", without_trials)
+    assert any(run_seed(seed, snapshots=True, long_jobs=True).promise == "work at risk" for seed in range(20))
+
+
+@pytest.mark.parametrize("seed", [4, 38, 45, 57, 80, 86, 114, 148])
+def test_long_jobs_repeat_nothing_without_a_reason(seed):
+    """Each of these failed on 0.6.0."""
+    result = run_seed(seed, snapshots=True, long_jobs=True)
+    assert not result.promise, result.how
