@@ -1,5 +1,6 @@
 """One run of a host's agent: passes events to its core, and the core's effects to its parts."""
 
+from contextlib import suppress
 from math import inf
 from typing import assert_never
 
@@ -142,9 +143,15 @@ class Agent(Shell):
             case effects.VerifyCopy():
                 self.process.after(0.1, self.read, (effect.job, effect.checkpoint))
             case effects.Unpark():
-                self.disk.notes.pop(effect.job, None)
+                noted = self.disk.notes.get(effect.job)
+                if noted and noted[0].proposal.checkpoint == effect.checkpoint:
+                    del self.disk.notes[effect.job]
             case effects.PersistCopy():
+                if effect.parked and (proposal := effect.parked.proposal):
+                    self.disk.notes[effect.job] = Note(proposal, proposal.output, effect.parked.follows), ()
                 self.process.spawn(self._persist, (effect.job, effect.checkpoint))
+            case effects.HandIn():
+                self.process.spawn(self._hand_in_carried, (effect.job, effect.checkpoint))
             case _:
                 assert_never(effect)
 
@@ -175,6 +182,15 @@ class Agent(Shell):
         return self.tell(
             events.Parked(job, replace(note.parked, proposal=replace(proposal, receipts=receipts)))
         )
+
+    async def _hand_in_carried(self, key: Key) -> None:
+        job, receipts = key[0], []
+        with suppress(TidepoolError):
+            question = WriteForJob(self.machine.desktop.name, job, key[1].epoch, is_output=True)
+            await self.ask_vault(question.put_to)
+            if state := self.in_memory.get(key) or self.read(key):
+                receipts = [self.world.vault.append(job, *each) for each in state.carried]
+        self.tell(events.HandedIn(job, tuple(receipts)))
 
     async def _persist(self, key: Key) -> None:
         require(key not in self.bases, "P1", f"{self.machine.node} cannot persist {key}")

@@ -7,7 +7,7 @@ from random import Random
 
 from tidepool.broker.core import Settings
 from tidepool.model.fleet import CampusPlan, LabPlan, Offer
-from tidepool.model.host_messages import OVERLAPS
+from tidepool.model.host_messages import HANDS_IN, OVERLAPS
 from tidepool.model.line import SKIPS, TRIALS
 from tidepool.model.platforms import ANYWHERE, Cpu, Platform
 from tidepool.model.process_limits import ProcessLimits
@@ -54,7 +54,7 @@ class Desktop:
 
     @property
     def offer(self) -> Offer:
-        features = (*_FEATURES[self.engine], TRIALS, SKIPS, OVERLAPS)
+        features = (*_FEATURES[self.engine], TRIALS, SKIPS, OVERLAPS, HANDS_IN)
         total = Resources(self.slots * self.slot_memory, self.slots * SLOT.disk + self.spare_disk, self.slots)
         return Offer(
             self.slots,

@@ -89,3 +89,14 @@ def test_with_on_reclaim_kill_nothing_stays(up):
     world.until(lambda: not world.job_processes(host) and not output.exists())
     world.local("resume", SITE)
     assert world.until(lambda: world.instances(job)[0].ended).endswith("its owner has reclaimed the host")
+
+
+def test_what_a_failed_command_has_left_running_is_stopped_at_once(up):
+    world = up(labs=1)
+    job = world.submit("--", "sh", "-c", "python3 -c 'while True: pass' & sleep 1; echo leaving; exit 1")
+    host = world.status(job, lambda view: view.state == "running").host
+    world.until(lambda: any(each.stat().st_size for each in world.node(host).glob("data/work/*/stdout")))
+    world.run("host", "reclaim", world.node(host))
+    world.until(lambda: not world.job_processes(host))
+    reason = world.until(lambda: world.client.history(job).instances[0].ended)
+    assert "what its command left was killed" in reason

@@ -5,7 +5,8 @@ from msgspec.structs import replace
 
 from tests.host.test_host_core import FIRST, SECOND, SUCCESS, Script, saved
 from tidepool.host.core import events
-from tidepool.model.job import Cause, JobState, Outcome
+from tidepool.model.host_messages import Prepare
+from tidepool.model.job import Cause, JobRecord, JobState, Outcome
 from tidepool.model.reasons import Reason
 from tidepool.model.spec import EXIT, GIB, JobSpec, Resources
 
@@ -114,3 +115,14 @@ def test_one_whose_snapshot_is_declined_takes_no_more_than_is_lent_whatever_its_
 def test_a_vm_gets_another_disk_in_place():
     host = running(runtime="vm")
     assert host.news(needs=replace(NEEDS, disk=7 * GIB)) == "Resize"
+
+
+def test_a_guest_makes_way_for_a_job_that_grows():
+    host = running(max_memory=2 * GIB)
+    host.core.offer = replace(host.core.offer, jobs_a_core=2)
+    host.step(events.MemoryUnused, 256 * MIB)
+    record = JobRecord("8", "bob", 1, JobState.RESTORING, Resources(1700 * MIB, GIB), campus="north")
+    assert host.tell(Prepare("8", record, JobSpec(("true",)), may_share=True)) == "MakeCandidate"
+    host.step(events.MemoryUnused, 200 * MIB)
+    assert passes(host, 600 * MIB) == "Resize Remove"
+    assert (host.work[1].job, host.instance.grown.memory) == ("8", 900 * MIB)

@@ -251,3 +251,10 @@ def test_a_host_that_will_be_back_writes_the_drafts_in_its_memory_to_its_disk():
     assert (host.tell(CAUSES["reboot"]), stays(host, is_heard=False)) == ("PersistCopy", 600)
     host.tell(events.Persisted("7", SECOND, events.Copy(SECOND, 1, 0)))
     assert stays(host, is_heard=True) == 0
+
+
+def test_a_trial_on_a_host_that_has_written_enough_is_saved_before_it_goes():
+    host = running(role="trial", daily_writes=100 * GIB)
+    assert host.tell(events.Written(95 * GIB)) == "SetDue"
+    assert host.step(events.SafePoint) + host.captured(FIRST) == "Capture"
+    assert "Remove" in host.news(saved=saved(FIRST), runner=host.record.trial, trial=None, trials=())

@@ -16,6 +16,7 @@ from msgspec.structs import replace
 from tidepool.checkpoint.store import CopyStore
 from tidepool.drivers.exit import offered_features
 from tidepool.drivers.interface import Runtime
+from tidepool.host.carried import upload_carried
 from tidepool.host.clock import WakingClock
 from tidepool.host.core import HostCore, effects, events
 from tidepool.host.inputs.cache import Inputs
@@ -39,6 +40,7 @@ from tidepool.host.servers.vault import VaultClient
 from tidepool.host.store_adapter import StoreAdapter
 from tidepool.model.errors import TidepoolError
 from tidepool.model.host_messages import (
+    HANDS_IN,
     OVERLAPS,
     STOCKING,
     Abort,
@@ -179,7 +181,7 @@ class Agent:
                 hello.offer,
                 can_inspect=True,
                 can_wake=True,
-                features=(*offered_features(), TRIALS, SKIPS, OVERLAPS, *hello.offer.features),
+                features=(*offered_features(), TRIALS, SKIPS, OVERLAPS, HANDS_IN, *hello.offer.features),
             ),
             advertise=self.advertise,
             cards=own_cards(),
@@ -323,6 +325,8 @@ class Agent:
                 self.adapter.drop(effect.job, effect.checkpoint)
             case effects.PersistCopy():
                 self.spawn(self._persist(effect))
+            case effects.HandIn():
+                self.spawn(self._hand_in_carried(effect))
             case effects.Unpark():
                 if handing_in := self._handing_in.pop(effect.job, None):
                     handing_in.cancel()
@@ -389,6 +393,15 @@ class Agent:
     async def _hand_in(self, job: JobId, note: Note) -> None:
         with self._mishaps.containing(job, "uploading its output"):
             self.tell(await self._parking.hand_in(job, note, self._vault, self._uploads_of(job)))
+
+    async def _hand_in_carried(self, order: effects.HandIn) -> None:
+        job, store, uploads, receipts = order.job, self.adapter.store, self._uploads_of(order.job), []
+        with self._mishaps.containing(job, "uploading its output"):
+            try:
+                receipts = await upload_carried(store, self._vault, job, order.checkpoint, uploads)
+            except (TidepoolError, OSError) as error:
+                log.info("Job %s: the output that its copy carries was not uploaded: %s", job, error)
+        self.tell(events.HandedIn(job, tuple(receipts)))
 
     def _uploads_of(self, job: JobId) -> Uploads:
         """Of its copies' output."""

@@ -39,6 +39,7 @@ def handshake_seconds(hosts: int) -> float:
 SMALL_DRAFTS_BYTES = 64 * 2**20  # which a host keeps even with no memory to spare, or after a reclaim
 UNGRANTED_RATE = 1 << 20
 OVERLAPS = "overlaps"  # the feature of a host that understands `Prepare.awaits_copy`
+HANDS_IN = "hands_in"  # and of one that understands `Ask.hand_in`
 STOCKING = "stock"  # the id by which an `Abort` ends a prefetch
 ANY_RATE = 1 << 60
 MAX_TAIL_BYTES = 64 * 1024
@@ -125,6 +126,7 @@ class Holding(Message, frozen=True):
     is_checking: bool = False  # it has more copies from an earlier run, which it has yet to verify
     ahead: Ahead | None = None  # the latest that it was told, until the ledger's record has caught up
     uploading: int = 0  # bytes of its copies' output that want a `SetResultRate`
+    receipts: tuple[SegmentReceipt, ...] = ()  # for the output that `Ask.hand_in` had it upload
 
 
 class Vitals(Message, frozen=True):
@@ -389,6 +391,7 @@ class Ask(Message, frozen=True):
 
     job: JobId
     recall: str = ""  # if set, every `News.is_surplus` decided so far is void, whenever it may arrive
+    hand_in: Checkpoint | None = None  # also upload the output that this copy carries
 
 
 class AskTail(Message, frozen=True):

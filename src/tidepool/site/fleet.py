@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from tidepool.model.fleet import HostInfo, HostState, Offer, Peer, Room
 from tidepool.model.hardware import Cards
-from tidepool.model.host_messages import Abort, Holding
+from tidepool.model.host_messages import HANDS_IN, Abort, Holding
 from tidepool.model.ids import Address, CampusName, HostName, JobId, LabName
 from tidepool.model.job import Checkpoint
 from tidepool.model.line import SKIPS, TRIALS
@@ -161,6 +161,10 @@ class Host:
     def keeps_copies(self) -> bool:
         """Through a loss of power."""
         return not (self.offer and self.offer.is_diskless)
+
+    @property
+    def hands_in(self) -> bool:
+        return self.offer is not None and HANDS_IN in self.offer.features
 
     @property
     def knows_lines(self) -> bool:

@@ -66,6 +66,7 @@ class WriteForJob(_Question, frozen=True):
     job: JobId
     epoch: int
     enrolment: int = 0  # in the host's certificate
+    is_output: bool = False  # which a host that only has a copy may hand in too
 
     def put_to(self, core: BrokerCore) -> Answer:
         core.members.refuse_if_replaced(self.host, self.enrolment)
@@ -76,8 +77,9 @@ class WriteForJob(_Question, frozen=True):
             and self.epoch > max(known.last_epoch, FIRST_LENT_EPOCH - 1)
         ):
             raise TidepoolError(Code.CONFLICT, f"The ledger has yet to hear of epoch {self.epoch}.")
-        record = core.storage.for_upload(self.host, self.job)
-        if (self.host, self.epoch) not in ((each.host, each.epoch) for each in placements_of(record)):
+        copied = core.storage.for_carried_output(self.host, self.job, self.epoch) if self.is_output else None
+        record = copied or core.storage.for_upload(self.host, self.job)
+        if not copied and (self.host, self.epoch) not in ((x.host, x.epoch) for x in placements_of(record)):
             raise TidepoolError(
                 Code.CONFLICT, f"Epoch {self.epoch} of job {self.job} is not the running one."
             )

@@ -298,7 +298,7 @@ class _Public:
         return None
 
     async def put_segment(self, request: web.Request) -> web.Response:
-        grant, brokers = await self._for_runner(request)
+        grant, brokers = await self._for_runner(request, is_output=True)
         stream, digest = Stream(request.match_info["stream"]), request.match_info["digest"]
         other = _number(request, "other")
         async with self._upload(request) as blob:
@@ -328,9 +328,10 @@ class _Public:
             await self._patiently(request, storing)
         return json_response({})
 
-    async def _for_runner(self, request: web.Request) -> tuple[Grant, Brokers]:
+    async def _for_runner(self, request: web.Request, *, is_output: bool = False) -> tuple[Grant, Brokers]:
         host, epoch = require_member(request, Role.HOST), _number(request, "epoch")
-        return await self._vault(Vault.grant, WriteForJob(host.name, _job(request), epoch, host.enrolment))
+        question = WriteForJob(host.name, _job(request), epoch, host.enrolment, is_output)
+        return await self._vault(Vault.grant, question)
 
     @asynccontextmanager
     async def _upload(self, request: web.Request) -> AsyncIterator[bytes]:

@@ -140,6 +140,13 @@ class PersistCopy(Struct, frozen=True):
     parked: Parked | None = None  # if it is the host's own last capture, what the agent's next run is to say
 
 
+class HandIn(Struct, frozen=True):
+    """Upload the output that the copy carries: `HandedIn`."""
+
+    job: JobId
+    checkpoint: Checkpoint
+
+
 class Unpark(Struct, frozen=True):
     """Delete the note of the job's parked capture."""
 
@@ -163,4 +170,4 @@ InstanceWork: TypeAlias = (
     | Remove
 )
 CopyWork: TypeAlias = SendCopy | ReceiveCopy | SetRate | CancelTransfer | DropCopy | VerifyCopy
-Effect: TypeAlias = Report | InstanceWork | CopyWork | PersistCopy | Unpark
+Effect: TypeAlias = Report | InstanceWork | CopyWork | PersistCopy | HandIn | Unpark

@@ -187,6 +187,11 @@ class HandingIn(Struct, frozen=True):
     size: int
 
 
+class HandedIn(Struct, frozen=True):
+    job: JobId
+    receipts: tuple[SegmentReceipt, ...]  # none if it failed
+
+
 class Checking(Struct, frozen=True):
     """The store has copies of the job from an earlier run, which take so much, and `Checked` will follow."""
 
@@ -318,6 +323,7 @@ JobEvent: TypeAlias = (
     | Parked
     | Unparked
     | HandingIn
+    | HandedIn
     | Checking
     | Checked
 )

@@ -1,11 +1,11 @@
 """All that a host has of one job: the latest record that it has seen, at most one instance, and copies."""
 
 from tidepool.host.core.copies import Copies, DiskUse
-from tidepool.host.core.effects import Effect, Unpark
+from tidepool.host.core.effects import Effect, HandIn, Unpark
 from tidepool.host.core.instance import Instance
 from tidepool.model.host_messages import Ahead, Parked, Phase, TransferFailed, TransferFault
 from tidepool.model.ids import HostName, JobId
-from tidepool.model.job import Checkpoint, CommittedSave, JobRecord, JobState
+from tidepool.model.job import Checkpoint, CommittedSave, JobRecord, JobState, SegmentReceipt, beyond
 from tidepool.model.line import joined, seen_by
 
 
@@ -21,6 +21,8 @@ class Share:
         self.parked: Parked | None = None
         self.parking: Parked | None = None  # a capture that has outlasted its job, once its writing has begun
         self.uploading = 0  # as in `Holding`
+        self.receipts: tuple[SegmentReceipt, ...] = ()  # likewise
+        self._is_handing_in = False
         self.must_report = False
         self.recall = ""
         self.recalled_at = sequence  # no report up to this one can be the ground for giving up a copy
@@ -97,6 +99,7 @@ class Share:
             if instance.is_stale(record if 0 < instance.run.epoch <= record.last_epoch else line):
                 self.remove_instance()
         self.copies.prune(record)
+        self.receipts = beyond(record.output, self.receipts)
         if self.ahead:
             self.copies.free_memory(line)
         self.must_report |= self.lost_save is not None
@@ -118,6 +121,14 @@ class Share:
         for checkpoint in self.copies.listed(in_memory=True):
             if checkpoint.epoch != own and not (self.record and checkpoint == self.record.checkpoint):
                 self.copies.persist(checkpoint, may_write=True)
+
+    def hand_in(self, checkpoint: Checkpoint) -> None:
+        if checkpoint in self.copies.kept and not self._is_handing_in:
+            self._is_handing_in = True
+            self._effects.append(HandIn(self.job, checkpoint))
+
+    def handed_in(self, receipts: tuple[SegmentReceipt, ...]) -> None:
+        self.receipts, self._is_handing_in, self.must_report = receipts, False, True
 
     def unpark(self) -> None:
         if self.parked:

@@ -60,7 +60,8 @@ class Sizes:
             more_memory += more_disk
         if instance.traits.has_guest and wanted.memory != needs.memory:
             return False
-        if more_memory > max(self._capacity.room().free.memory, 0):
+        free = self._capacity.room().free.memory + (0 if allotment.is_guest else self._capacity.guests_memory)
+        if more_memory > max(free, 0):
             return False
         if more_disk > 0 and not self._has_disk(instance, wanted, more_disk):
             return False

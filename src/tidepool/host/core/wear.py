@@ -78,12 +78,12 @@ class Wear:
 
     def _see_off(self, share: Share, now: float) -> None:
         """A job that has ended only reads, so its upload goes on."""
-        instance, record = share.instance, share.record
+        instance, record = share.instance, share.own_record
         if not (instance and record) or instance.run.phase in (Phase.FINISHING, Phase.ENDED):
             return
         saved = record.checkpoint.number if record.checkpoint else 0
-        last = self._last_saves.setdefault(instance.ticket, saved + (2 if instance.save.proposal else 1))
-        if self.is_spent or not instance.is_runner or saved >= last:
+        last = self._last_saves.setdefault(instance.ticket, instance.save.number + 1)
+        if self.is_spent or not instance.run.may_capture or saved >= last:
             instance.abandon(Outcome(Cause.LOST, detail=WORN), now)
         else:
             instance.want(Due(share.job, instance.run.epoch, last, after=0.0, interval=inf), now)

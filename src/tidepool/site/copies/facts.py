@@ -55,7 +55,7 @@ def can_be_sent(state: CampusState, job: Job, capture: Capture | None, runner: H
     return bool(saved and base.number <= saved.checkpoint.number and state.holders(job, saved.checkpoint))
 
 
-def with_receipts(job: Job, proposal: Proposal, runner: Host) -> Proposal | None:
+def with_receipts(job: Job, proposal: Proposal, *hosts: Host) -> Proposal | None:
     """As the ledger would take it. None while the vault lacks output that the capture carries."""
     committed = job.record.output
     if not proposal.carries_output:  # a draft may have been saved since it was captured
@@ -64,8 +64,18 @@ def with_receipts(job: Job, proposal: Proposal, runner: Host) -> Proposal | None
             if proposal.receipts
             else proposal
         )
-    instance = job.instance_on(runner)
-    found, end = chain(
-        committed, [*(instance.receipts if instance else ()), *proposal.receipts], proposal.output
-    )
+    holdings = filter(None, (host.holdings.get(job.id) for host in hosts))
+    shown = [each for held in holdings for each in (*held.receipts, *(held.instance or held).receipts)]
+    found, end = chain(committed, [*shown, *proposal.receipts], proposal.output)
     return replace(proposal, receipts=tuple(found)) if end == proposal.output else None
+
+
+def uploaders_of(state: CampusState, job: Job, proposal: Proposal) -> list[Host]:
+    """The hosts that could upload the output that the capture carries."""
+    return [host for host in state.sources(job, proposal.checkpoint) if host.hands_in]
+
+
+def can_be_committed(state: CampusState, job: Job, proposal: Proposal) -> bool:
+    """As far as its output goes."""
+    is_whole = with_receipts(job, proposal, *state.present.get(job.id, ())) is not None
+    return is_whole or bool(uploaders_of(state, job, proposal))

@@ -28,7 +28,7 @@ class Naming:
         may_be_saved = adopts or not trial or is_only_trial_from(job.recorded, proposal.checkpoint)
         if not (may_be_saved and span_two_labs(vouched)):
             return False
-        if (whole := with_receipts(job, proposal, runner)) is None:
+        if (whole := with_receipts(job, proposal, *state.present.get(job.id, ()))) is None:
             return False
         names = tuple(host.name for host in vouched[:MOST_HOLDERS])
         sent_at = None if state.leader_offset is None else now + state.leader_offset

@@ -6,10 +6,13 @@ held up elsewhere does not keep a link for long. A booking that its host does no
 
 from dataclasses import dataclass
 from functools import partial
+from math import inf
 
-from tidepool.model.host_messages import Phase, SetResultRate
+from tidepool.model.host_messages import Ask, Phase, SetResultRate
+from tidepool.model.site_messages import Invite
 from tidepool.policy.bandwidth import Flow, Priority
 from tidepool.policy.links import Link
+from tidepool.site.copies.facts import uploaders_of, with_receipts
 from tidepool.site.fleet import Host
 from tidepool.site.job import Job
 from tidepool.site.state import CampusState
@@ -41,9 +44,12 @@ class Results:
     def __init__(self, state: CampusState) -> None:
         self._state = state
         self._uploads: dict[Job, _Upload] = {}
+        self._asked_at: dict[Job, float] = {}
 
     def step(self, job: Job, runner: Host | None) -> None:
         instance = job.instance_on(runner) if runner and runner.in_touch else None
+        if instance is None or instance.ending:
+            self._ask_for_carried_output(job)
         if runner and instance and instance.phase is Phase.FINISHING:
             self._pace(job, runner, Priority.RESTORE, instance.uploading)
         elif runner and instance and instance.phase is Phase.RUNNING and instance.uploading:
@@ -51,7 +57,23 @@ class Results:
         elif sender := self._sender_of_a_copys_output(job):
             self._pace(job, sender, Priority.RESTORE, sender.holdings[job.id].uploading)
         else:
-            self.forget(job)
+            self._close(job)
+
+    def _ask_for_carried_output(self, job: Job) -> None:
+        """Of a capture that is being saved, when no instance is left to upload it (rule 18)."""
+        state, proposal = self._state, job.save.capture.proposal if job.save.capture else None
+        if not (proposal and proposal.carries_output) or state.is_alone:
+            return
+        uploaders = uploaders_of(state, job, proposal)
+        if not uploaders or with_receipts(job, proposal, *state.present[job.id]):
+            self._asked_at.pop(job, None)
+        elif state.clock.reached(self._asked_at.get(job, -inf) + state.tuning.retry_seconds):
+            at_work = [each for each in uploaders if each.holdings[job.id].uploading]
+            host = state.random.choice(at_work or uploaders)  # since the first may not reach the vault
+            self._asked_at[job] = state.clock.now
+            state.to_broker.append(Invite(host.name, job.id))
+            state.order(host, Ask(job.id, hand_in=proposal.checkpoint))
+            state.clock.again_in(state.tuning.retry_seconds)
 
     def _sender_of_a_copys_output(self, job: Job) -> Host | None:
         present = self._state.present.get(job.id, ())
@@ -68,6 +90,10 @@ class Results:
         return upload.flow.bottleneck or min(upload.flow.links, key=lambda link: link.budget)
 
     def forget(self, job: Job) -> None:
+        self._asked_at.pop(job, None)
+        self._close(job)
+
+    def _close(self, job: Job) -> None:
         if upload := self._uploads.pop(job, None):
             for booking in filter(None, (upload.own, upload.copies)):
                 self._state.links.close(booking.flow)
@@ -75,7 +101,7 @@ class Results:
     def _pace(self, job: Job, runner: Host, priority: Priority, size: int) -> None:
         state, tuning, now = self._state, self._state.tuning, self._state.clock.now
         if job in self._uploads and self._uploads[job].host is not runner:
-            self.forget(job)  # its links are another's
+            self._close(job)  # its links are another's
         upload = self._uploads.setdefault(job, _Upload(runner, now))
         uplink, is_near = runner.lab.uplink.outward, state.fleet.has_broker and runner.local
         if upload.own is None:

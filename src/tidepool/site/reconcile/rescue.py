@@ -6,7 +6,7 @@
 from enum import Enum, auto
 
 from tidepool.model.job import Cause, Ending, JobState, Outcome
-from tidepool.site.copies.facts import with_receipts
+from tidepool.site.copies.facts import can_be_committed
 from tidepool.site.copies.keeper import Keeper
 from tidepool.site.copies.origins import Origin, may_be_unheard, origins_of
 from tidepool.site.fleet import Host
@@ -55,7 +55,7 @@ class Rescue:
                 return True
             if not origin.is_in_reach:
                 continue
-            is_savable = with_receipts(job, origin.capture.proposal, lost) is not None
+            is_savable = can_be_committed(state, job, origin.capture.proposal)
             may_resume = self._may_resume(job, resumes, needs_trial=state.is_alone or not is_savable)
             if may_resume and restoring.resume(job, lost, origin, is_dead=is_dead):
                 self._hold_back(job, is_so=True)
@@ -111,7 +111,7 @@ class Rescue:
     def _saves(self, job: Job, lost: Host, origin: Origin) -> bool:
         """False if that cannot be done now."""
         state, save, keeper, capture = self._state, job.save, self._keeper, origin.capture
-        if state.is_alone or with_receipts(job, capture.proposal, lost) is None:
+        if state.is_alone or not can_be_committed(state, job, capture.proposal):
             return False
         if not save.capture and any(each.target is lost for each in keeper.to_holders(job)):
             return False  # an earlier try found no holders, and another would only undo that repair

@@ -150,6 +150,13 @@ class Storage:
             raise TidepoolError(Code.FORBIDDEN, f"{host} is not the runner of job {job[:80]}.")
         return record
 
+    def for_carried_output(self, host: HostName, job: JobId, epoch: int) -> JobRecord | None:
+        """A host that the controller has named may upload what a capture of the line carries (rule 18)."""
+        record = self.record(job)
+        if not (record and host in self._jobs.invited.get(job, ()) and self.may_have(host, job)):
+            return None
+        return record if any(each.epoch == epoch for each in placements_of(record)) else None
+
     def may_have(self, name: HostName, job: JobId) -> bool:
         """Rule 16, by the host's enrolment. It is asked of the vault's readers, and of all between campuses.
 

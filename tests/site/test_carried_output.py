@@ -1,0 +1,32 @@
+"""Any host that has a capture can hand in the output that it carries (rule 18)."""
+
+from drills.chaos.layout import grid
+from tests.site.test_site_alone import cut_off, on_north
+from tests.site.test_site_drafts import record
+from tidepool.host.core.events import PassedLimit
+from tidepool.model.job import Cause, Outcome
+
+
+def test_a_job_that_passes_a_limit_in_an_outage_is_held_with_all_its_work():
+    pool, job = on_north(grid("north", 4, 1), imitates_snapshots=True)
+    cut_off(pool)
+    pool.run(100)
+    (run := pool.starts(job)[-1]).mishap = "it passed its limit"
+    passed = Outcome(Cause.MEMORY_LIMIT, used=record(pool, job).needs.memory + 1)
+    run.machine.agent.tell(PassedLimit(job, run.ticket, passed))
+    pool.run(2000)
+    pool.heal()
+    pool.until(lambda: record(pool, job).state == "held", 60)
+    assert pool.oracle.output(record(pool, job)) == run.lines
+
+
+def test_a_lost_jobs_draft_is_saved_with_its_output_though_no_host_can_run_it():
+    pool, job = on_north(grid("north", 4, 1), imitates_snapshots=True)
+    others = [pool.saved_job() for _ in range(3)]
+    cut_off(pool)
+    pool.run(100)
+    (run := pool.starts(job)[-1]).machine.power_off()
+    pool.run(30)
+    pool.heal()
+    pool.until(lambda: len(pool.oracle.output(record(pool, job))) >= len(run.lines) - 6, 100)
+    assert [len(pool.starts(each)) for each in (job, *others)] == [1] * 4
