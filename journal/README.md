@@ -96,6 +96,7 @@ These are records of their time. [The manual](../README.md#the-manual) describes
 | | [campus-stampede](campus-stampede.md) | Why jobs are stranded when most of a campus vanishes, and what would help |
 | | [misses-of-the-week](misses-of-the-week.md) | Each simulated target of 0.6.0, with the cause of its miss |
 | | [pacing-by-setbacks](pacing-by-setbacks.md) | The least that each part of the week could be, and what brought it nearer |
+| | [one-stop](one-stop.md) | Limits, reclaims and shutdowns as one stop, and how long a host stays |
 | | [reboots](reboots.md) | Jobs that outlast a reboot on their own disks, and labs whose disks are erased |
 | | [simulated-costs](simulated-costs.md), [simulated-0.3.0](simulated-0.3.0.md) | What the simulator charges for a save, and what that found; its results without those charges |
 | | [dependencies](dependencies.md) | What etcd, SQLite, aiohttp and bubblewrap really promise |
