@@ -30,6 +30,7 @@ class Function:
     ) -> None:
         self._function, self._initializer, self._software = function, initializer, software
         self._is_lazy, self.parcel, self.has_inputs = is_lazy, b"", False
+        self.to_come: list[object] = []  # the arguments of all the calls, if they are known
         self._generators = generator_settings()  # or arguments that are drawn would make each parcel differ
         inner = function.func if isinstance(function, partial) else function
         self.name: str = getattr(inner, "__name__", type(inner).__name__)
@@ -40,31 +41,36 @@ class Function:
 
     def pack(self, args: tuple[object, ...], kwargs: dict[str, Any]) -> bytes:
         """Returns the arguments, and brings `parcel` up to date."""
-        if is_new := self._is_lazy or not self.parcel:
-            self._own, self._modules, self._defined = (
-                OwnModules(self._software),
-                set[str](),
-                dict[str, object](),
-            )
-        pickled = (pickler := Arguments(self._own)).pickled((args, kwargs))
-        modules = {name for name in pickler.modules if self._own.sources([name])}
-        defined = (
-            name in self._defined and self._defined[name] is each for name, each in pickler.defined.items()
-        )
-        if is_new or modules - self._modules or not all(defined):
-            self._pack(self._modules | modules, self._defined | pickler.defined)
-        return pickled
+        if self._is_lazy or not self.parcel:
+            self._own, self._modules = OwnModules(self._software), set[str]()
+            self._defined: dict[str, object] = {}
+            self._has: dict[int, object] | None = None
+        while True:
+            pickled = (pickler := Arguments(self._own, self._has or ())).pickled((args, kwargs))
+            modules = {name for name in pickler.modules if self._own.sources([name])}
+            defined = pickler.defined
+            is_known = all(name in self._defined and self._defined[name] is defined[name] for name in defined)
+            if self._has is not None and is_known and modules <= self._modules:
+                return pickled
+            while self._has is not None and self.to_come:  # or it might be packed again for each of them
+                with suppress(Exception):
+                    (other := Arguments(self._own, self._has)).dump(self.to_come.pop())
+                    defined = other.defined | defined
+            has = self._pack(self._modules | modules, self._defined | defined)
+            if not any(id(each) in has for each in pickler.copied):
+                return pickled
 
-    def _pack(self, modules: set[str], defined: dict[str, object]) -> None:
+    def _pack(self, modules: set[str], defined: dict[str, object]) -> dict[int, object]:
         in_libraries.cache_clear()
         value = self._function, [*library_settings(), *self._generators], self._initializer, defined
         _with_definitions(trial := Pickler(self._own), value)
         names = {*trial.modules, *modules}
         while more := (packing := _Packing(self._own, value, names)).further_modules():
             names |= more
-        self._modules, self._defined = modules, defined
+        self._modules, self._defined, self._has = modules, defined, packing.objects
         if packing.parcel != self.parcel:  # or calls would keep many copies of it
             self.parcel = packing.parcel
+        return packing.objects
 
 
 class _Packing:
@@ -75,6 +81,8 @@ class _Packing:
         imported = list(dict.fromkeys((*first, *others)))
         owners = self._graph.read(sys.modules[name] for name in imported)
         function = _with_definitions(pickler := Pickler(own, graph=self._graph), value)
+        self.objects = {key: each for key, (_, each) in pickler.memo.copy().items()}  # all that it has, by id
+        self.objects |= {key: self._graph.at(address) for key, address in self._graph.addresses.items()}
         self._classes, self._reached = dict(pickler.bare), set[str]()
         self._small_values: dict[tuple[str, str], bytes] = {}
         # The last goes first, as each variable must bring those of its objects that later ones name.

@@ -14,8 +14,8 @@ import operator
 import re
 import sys
 import threading
-from collections.abc import Callable
-from enum import EnumMeta
+from collections.abc import Callable, Container
+from enum import Enum, EnumMeta
 from pathlib import Path, WindowsPath
 from types import CodeType, FunctionType, ModuleType
 from typing import Any, NamedTuple
@@ -255,14 +255,30 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
 
 
 class Arguments(Pickler):
-    """Copies them. What they need of the script is left in `defined`, to go with the function."""
+    """Copies them. What is told by its identity is left in `defined`, to go with the function.
+
+    That is the script's code, and the objects that the function's parcel has `already`, by their ids.
+    """
+
+    def __init__(self, own: OwnModules, already: Container[int]) -> None:
+        super().__init__(own)
+        self._already = already
+        self.copied: list[object] = []  # which would have been left, had the parcel had them
 
     def reducer_override(self, value: Any) -> Any:
-        is_code = isinstance(value, type | FunctionType | CACHED)
-        is_kept = is_code and (
-            value.__module__ == "__main__" if has_its_name(value) else isinstance(value, type)
-        )
-        if is_kept or type(value) is object:  # which are known by their identity
+        kind: Any = type(value)
+        if isinstance(value, type | FunctionType | CACHED) and has_its_name(value):
+            is_kept = value.__module__ == "__main__"
+        else:
+            is_own = kind.__module__ == "__main__" or kind.__module__ in self._own
+            has_identity = (is_own or kind.__eq__ is object.__eq__) and not isinstance(
+                value, ModuleType | Enum
+            )
+            is_kept = (
+                isinstance(value, type) or kind is object or (has_identity and id(value) in self._already)
+            )
+            self.copied += [value] * (has_identity and not is_kept)
+        if is_kept:
             self.defined[name := f"_argument_{id(value)}"] = value
             return unpickling.attribute_of, ("__main__", name)
         return super().reducer_override(value)

@@ -17,7 +17,9 @@ from importlib.machinery import (
     ModuleSpec,
     SourceFileLoader,
 )
+from itertools import islice
 from pathlib import PurePath
+from traceback import walk_stack
 from types import ModuleType
 from typing import Any
 
@@ -68,8 +70,7 @@ class Importer(Loader):
             try:
                 return real(path, *more, **options)
             except FileNotFoundError:
-                if sys._getframe(1).f_back.f_code.co_name != "resolve":  # type: ignore[union-attr]
-                    self._require_not_at_home(path)
+                self._require_not_at_home(path)
                 raise
 
         self._beside, real = beside, os.stat
@@ -84,13 +85,17 @@ class Importer(Loader):
             or not (path := PurePath(os.path.normpath(given))).is_absolute()
         ):
             return
-        is_code = "__pycache__" in path.parts or any(
-            str(path) == each.file for each in self._sources.values()
-        )
-        for folder in (each for each in path.parents if str(each) in self._beside and not is_code):
+        if path.suffix == ".py" or "__pycache__" in path.parts or str(path) in sys.path:
+            return  # code has come in another way
+        for folder in (each for each in path.parents if str(each) in self._beside):
             names = self._beside[str(folder)]
             is_at_home = names is None or path.parts[len(folder.parts)] in names
-            if is_at_home and not os.access(path, os.F_OK) and not os.access(folder, os.F_OK):
+            if (
+                is_at_home
+                and not os.access(path, os.F_OK)
+                and not os.access(folder, os.F_OK)
+                and not _is_harmless()
+            ):
                 fatal_uses.append(_NOT_HERE.format(path))
                 raise Lacking(fatal_uses[-1])
             return
@@ -183,6 +188,16 @@ class Importer(Loader):
             for name in (module, module.partition(".")[0])
             for each in vars(sys.modules[name]).values()
         )
+
+
+def _is_harmless() -> bool:
+    """Whether the look is for the lines of a traceback or a warning, or only to spell a path out."""
+    frames = (frame for frame, _ in islice(walk_stack(sys._getframe()), 8))
+    places = ((each.f_globals.get("__name__", ""), each.f_code.co_name) for each in frames)
+    return any(
+        module in ("linecache", "inspect") or (module.startswith("pathlib") and name == "resolve")
+        for module, name in places
+    )
 
 
 def _subject_of(statement: ast.stmt) -> str:
