@@ -334,3 +334,9 @@ def test_versions_stay_through_a_new_channel_a_long_rest_and_a_move(packages, ma
     lab.add("tool", "1", {"tool": "patched"})
     text = f"channels: ['{lab.folder.as_uri()}', conda-forge]\ndependencies: [tool, pip: [one]]"
     assert versions(text) == ["patched", "1"]
+
+
+def test_versions_stay_when_the_file_gains_a_place_to_look(packages, installed):
+    for version, text in ("1", "one"), ("2", "--find-links .\none"):
+        packages.add_wheel("one", version, {"one.py": version})
+        assert (installed(text, "requirements.txt") / SITE / "one.py").read_text() == "1"

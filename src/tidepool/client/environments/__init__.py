@@ -69,15 +69,13 @@ class _Maker:
         folder = str(self._file.parent) if request.pip else ""
         solved = self._cache / key_of((request, folder, self._texts))
         # Where the file is, and else what it says, as the project may have moved.
-        keys = (
-            (bytes(self._file), given.options),
-            request,
-            bytes(self._file),
-            (bytes(self._file), request.channels),
-        )
-        latest = [self._cache / key_of(key) for key in keys]
+        source = given.given("-i", "--index-url") * given.has_own_index, given.given("--pre")
+        here = bytes(self._file)
+        latest = [
+            self._cache / key_of(key) for key in ((here, source), request, here, (here, request.channels))
+        ]
         known, records = _packages_in(solved), list(map(_packages_in, latest))
-        records[2] = [each for each in records[2] if each.record]  # pip chooses afresh under other options
+        records[2] = [each for each in records[2] if each.record]  # with another source, pip starts anew
         earlier = next(filter(None, records), [])
         if any(each.has_been_rebuilt for each in known):
             known, earlier = [], known
@@ -109,7 +107,7 @@ class _Maker:
         layers.append(self._file_layer("conda-meta/history", listed))  # by which programs know an environment
         environment = Environment(layers, self._prefix)
         paths = [each.path for layer in layers for each in layer.entries]
-        if self._prefix == OWN_SOFTWARE:
+        if self._prefix == OWN_SOFTWARE and (request.variables or any(map(activation.is_for_it, paths))):
             environment.bundle = replace(environment.bundle, activates=True)
         if names := [found[1].decode() for found in map(_POST_LINK.fullmatch, paths) if found]:
             log.warning("The post-link scripts of these packages are not run: %s.", ", ".join(names))

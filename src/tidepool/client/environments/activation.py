@@ -41,6 +41,11 @@ exec "$@"
 """
 
 
+def is_for_it(path: bytes) -> bool:
+    """Without any such file, and without variables, a job needs no shell to start."""
+    return bool(_SCRIPTS.fullmatch(path) or _VARIABLES.fullmatch(path))
+
+
 def script(prefix: str, layers: list[Layer], variables: dict[str, str]) -> str:
     paths = {each.path for layer in layers for each in layer.entries if _SCRIPTS.fullmatch(each.path)}
     files = {

@@ -16,6 +16,7 @@ from tidepool.drivers.sandbox.init import work
 from tidepool.drivers.sandbox.software_links import lay_links, link_options
 from tidepool.model.growth import ceiling
 from tidepool.model.job_paths import (
+    ACTIVATE,
     BACKGROUND_PATH,
     DATA,
     OFFER_DESCRIPTOR,
@@ -100,6 +101,8 @@ def environment(launch: Launch) -> dict[str, str]:
         "PYTHONDONTWRITEBYTECODE": "1",  # or the caches would be among the results
         "PYTHONUSERBASE": CONTROL,  # finds tidepool.guest even after a script replaces PYTHONPATH
     }
+    if launch.software and os.path.exists(launch.software / ACTIVATE):  # which may have nothing else to set
+        defaults["CONDA_PREFIX"] = OWN_SOFTWARE
     python_path = [own.get("PYTHONPATH"), f"{CONTROL}/{_site_packages(launch)}"]
     fixed = {
         "PWD": launch.spec.work,

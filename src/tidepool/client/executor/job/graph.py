@@ -11,12 +11,12 @@ from collections.abc import Container, Iterable, Iterator
 from contextlib import suppress
 from enum import Enum, EnumMeta
 from functools import cache
-from types import CodeType, FunctionType, ModuleType
+from types import CodeType, FunctionType, GetSetDescriptorType, MemberDescriptorType, ModuleType
 from typing import Any, NamedTuple
 
 from .caches import entries_of
 from .lacking import is_stand_in
-from .unpicklable import Opaque, is_compiled, state_of
+from .unpicklable import Opaque, hides_state, is_compiled, state_of
 
 CACHED = type(cache(print))
 WHOLE = -1  # the number of a stand-in for all of a variable's objects
@@ -29,7 +29,6 @@ _PYTHONS = {
     for name in (*_OF_MODULES.split(), "conditional_annotations", "objclass", "module", "firstlineno")
 }
 _PLAIN = str, int, float, bool  # libraries keep other things in a class, under such names
-_SLOTS = "member_descriptor", "getset_descriptor", "_tuplegetter"
 _MARSHAL_VERSION = 2  # the last that writes equal values alike, whether or not they are one object
 
 Address = tuple[int, int]  # a variable's number, and that of an object which it was the first to reach
@@ -61,11 +60,18 @@ def variables_of(owner: Any) -> dict[str, object]:
         )
         is_machinery |= isinstance(owner, Enum | EnumMeta) and name[0] == name[-1] == "_"
         is_machinery |= (isinstance(owner, EnumMeta) and name[0] == "_") or name == "_abc_impl"
-        is_machinery |= isinstance(owner, type) and type(value).__name__ in _SLOTS
+        is_machinery |= isinstance(owner, type) and _is_a_slot(type(value))
         is_machinery |= type(value) is ModuleType and value.__name__ == f"{package}.{name}"
         if is_code or name in _HOLD_VALUES or not is_machinery:
             found[name] = value
     return found
+
+
+def _is_a_slot(kind: type) -> bool:
+    """Or any other compiled descriptor, such as a field of ctypes, of which nothing could be compared."""
+    return hasattr(kind, "__get__") and (
+        kind in (MemberDescriptorType, GetSetDescriptorType) or hides_state(kind)
+    )
 
 
 @cache

@@ -65,7 +65,7 @@ class _Matching:
         old = self.graph.put(variable.number, shared)
         self._replaced += (_Replaced(called, at == 0, each) for at, each in old.items())
         try:
-            (type.__setattr__ if isinstance(owner, type) else object.__setattr__)(owner, name, value)
+            _set(owner, name, value)
         except (AttributeError, TypeError):
             raise Lacking(
                 f"{called} is not as a fresh import leaves it, and cannot be set. {_ADVICE}"
@@ -95,6 +95,14 @@ class _Matching:
 
     def _digest(self, value: object) -> bytes:
         return Graph(self._own).digest(0, value)
+
+
+def _set(owner: Any, name: str, value: object) -> None:
+    """Past any `__setattr__` but a compiled one, since it has had its effect at home."""
+    try:
+        (type.__setattr__ if isinstance(owner, type) else object.__setattr__)(owner, name, value)
+    except TypeError:
+        setattr(owner, name, value)
 
 
 def _can_change(value: object) -> bool:

@@ -105,18 +105,18 @@ def state_of(value: object) -> object:
             return read(value)
         except Exception as error:
             raise Opaque from error
-    return _only_if(not _hides_state(type(value)), _referents(value))
+    return _only_if(not hides_state(type(value)), _referents(value))
 
 
 def is_opaque(value: object) -> bool:
     try:
         value.__reduce_ex__(4)
     except Exception:
-        return not _reader_of(type(value)) and _hides_state(type(value))
+        return not _reader_of(type(value)) and hides_state(type(value))
     return False
 
 
-def _hides_state(kind: type) -> bool:
+def hides_state(kind: type) -> bool:
     return any(each not in _PLAIN and is_compiled(each) for each in kind.__mro__)
 
 
