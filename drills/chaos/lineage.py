@@ -117,6 +117,14 @@ class Lineage:
             job for parent, job in lacking if job == parent or not all(map(was_removed, self.runs_of(job)))
         ]
 
+    def has_lost_a_success(self, child: JobId) -> bool:
+        """A parent's rerun succeeded, and was removed before the child came."""
+        was_removed = self._world.ledger.reread().storage.was_removed
+        jobs = (
+            job for parent in self._parents[submission_of(child)] for job in self._jobs.get(parent, [parent])
+        )
+        return any(each.id != job and was_removed(each.id) for job in jobs for each in self._successes(job))
+
     def starting(self, job: JobId) -> None:
         awaited = self.awaited_by(job)
         self._require(not awaited, PROMISE, f"{job} started before {awaited} had succeeded")
