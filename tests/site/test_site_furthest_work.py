@@ -170,3 +170,22 @@ def test_a_reclaimed_holder_is_not_told_to_write_the_only_draft():
     reclaim(peer)
     runner.kill()
     pool.until(lambda: record(pool, job).checkpoint.number >= draft.number, 300)
+
+
+@pytest.mark.parametrize("is_back", [True, False])
+def test_a_silent_trial_is_awaited_as_a_runner_is_with_another_beside_it(is_back):
+    job = with_an_old_save(pool := new_pool())
+    pool.until(lambda: pool.status(job).at_risk_seconds > 2000, 3000)
+    runner = reboot_all(pool, job)
+    pool.until(lambda: len(pool.starts(job)) == 2, 400)
+    runner.pause()
+    pool.until(lambda: len(pool.starts(job)) == 3, 15)
+    pool.run(150)
+    assert pool.status(job).at_risk_seconds > 2000
+    if is_back:
+        runner.resume()
+        assert repeated(pool, job) == 0
+    else:
+        assert repeated(pool, job) > 0
+    pool.finish(job)
+    assert [each.on_trial for each in history(pool, job)] == [False, not is_back, is_back]

@@ -10,7 +10,7 @@ from tests.chaos.scripted import LONG, Pool
 from tests.site.test_site_alone import cut_off, on_north, with_a_holder_on_south
 from tests.site.test_site_drafts import record
 from tests.site.test_site_trials import history
-from tidepool.host.core.events import CutOff
+from tidepool.host.core.events import CutOff, Probed
 
 
 def known(pool, job, campus="north"):
@@ -103,3 +103,22 @@ def test_no_host_of_a_cut_off_campus_is_called_empty_while_that_has_jobs():
     assert not pool.call(lambda core: core.drainer.set(idle.node, True)).is_empty
     pool.heal()
     pool.until(lambda: pool.leader.drainer.views()[0].is_empty)
+
+
+def test_a_line_that_is_handed_in_does_not_replace_a_trial_that_is_further():
+    pool, job, trial = on_trial_on_south(60)
+    north = [each for each in pool.machines.values() if each.desktop.campus == "north"]
+    known(pool, job).rest_until = 0.0
+    pool.controllers["north-site"].core._campuses["north"].state.mark(known(pool, job))
+    pool.until(lambda: job in pool.oracle.ahead and pool.oracle.ahead[job].draft, 300)
+    for machine in north:
+        machine.agent.tell(Probed("It takes no jobs, and keeps its draft."))
+    pool.starts(job)[0].machine.kill()
+    pool.run(700)
+    for machine in (each for each in north if each.agent):
+        machine.has_been_broken = True
+    pool.heal()
+    pool.run(60)
+    assert trial.is_executing
+    pool.finish(job)
+    assert record(pool, job).epoch == trial.epoch

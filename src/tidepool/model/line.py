@@ -2,7 +2,7 @@
 
     saved -- runner -- draft -- trial -- draft -- trial -- draft
 
-Each trial started from the draft of the instance below it, or from the saved checkpoint.
+Each trial started from the draft of the instance below it, or beside a silent one from the saved checkpoint.
 These functions leave the record's version alone, and none changes what is saved or committed.
 """
 
@@ -111,7 +111,7 @@ def without_top(record: JobRecord) -> JobRecord:
 def with_trial(record: JobRecord, trial: Trial, draft: Proposal | None, at: float) -> JobRecord:
     """`draft` is what it starts from, captured `at`. None for the saved checkpoint."""
     if draft is None:
-        return with_trials(record, (replace(trial, ran_before=saved_seconds(record)),))
+        return with_trials(record, (*trials_of(record), replace(trial, ran_before=saved_seconds(record))))
     # The trial's host has all of it, so it no longer builds on anything.
     record = with_draft(record, draft.checkpoint, at, replace(draft, base=None))
     ran = seen_by(record, draft.checkpoint.epoch).ran_seconds + draft.ran_seconds
@@ -129,6 +129,15 @@ def shortened(record: JobRecord) -> JobRecord:
 
 def left_out(record: JobRecord) -> list[Placement]:
     return [placement for each in record.trials for placement in each.earlier]
+
+
+def drafted_seconds(record: JobRecord) -> float:
+    """The job's running time at the latest draft that the top of its line has made or started from."""
+    top: JobRecord | Trial = record.trials[-1] if record.trials else record
+    before = top.ran_before if isinstance(top, Trial) else top.ran_seconds
+    return max(
+        before + (top.draft_proposal.ran_seconds if top.draft_proposal else 0.0), saved_seconds(record)
+    )
 
 
 def as_if_saved(record: JobRecord, draft: Proposal) -> JobRecord:
@@ -168,7 +177,8 @@ def joined(record: JobRecord, ahead: JobRecord) -> JobRecord:
                 new = _with_later_captures(new, level, seen_by(new, placement.epoch))
         elif isinstance(level, Trial) and is_as_it_was and level.placement.epoch > record.last_epoch:
             if level.origin == record.checkpoint:
-                new = with_trials(new, (level,))
+                kept = (each for each in new.trials if each.placement in placements_of(ahead))
+                new = with_trials(new, (*kept, level))
             elif level.origin and level.origin in new.drafts:
                 below = (each for each in new.trials if each.placement.epoch <= level.origin.epoch)
                 new = with_trials(new, (*below, level))

@@ -46,6 +46,9 @@ class Stopwatch:
         elif self.is_running:
             self._seconds, self._since = self._seconds + now - self._since, inf
 
+    def add(self, seconds: float) -> None:
+        self._seconds += seconds
+
     def reaches(self, seconds: float) -> float:
         """When it will have run for so long, if it goes on as it is."""
         return -inf if self._seconds >= seconds else self._since + seconds - self._seconds

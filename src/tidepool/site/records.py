@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from tidepool.model.host_messages import Ask, Holding, InstanceReport, News, Phase
 from tidepool.model.job import FINAL_STATES, Cause, JobRecord, JobState
-from tidepool.model.line import joined, placements_of, trials_of
+from tidepool.model.line import drafted_seconds, joined, placements_of, trials_of
 from tidepool.model.reasons import NO_HOLDERS
 from tidepool.model.site_messages import JobNews
 from tidepool.site import ahead
@@ -54,7 +54,7 @@ class Records:
         for job in state.jobs.values():
             job.changing = False
             if job.recorded is not job.ledger:  # which a leader of 0.5.1 would not take in
-                self._update(job, joined(job.ledger, job.recorded) if state.line_key else job.ledger)
+                self._update(job, _furthest(job.ledger, job.recorded) if state.line_key else job.ledger)
             self._reconciler.reconsider_move(job)
             state.invite(job)
             state.mark(job)
@@ -93,9 +93,11 @@ class Records:
         if news.dispatched:
             job.run.reserved = news.reserved
         if record.version > job.record.version:
-            line = record if job.recorded is job.ledger else joined(record, job.recorded)
+            line = record if job.recorded is job.ledger else _furthest(record, job.recorded)
             before, job.ledger, job.changing = job.ledger, record, False
             self._update(job, line, before)
+            for host in list(state.present.get(job.id, ())) if before.trial and not record.trial else ():
+                self._take_line(job, host.holdings[job.id])  # it may have been behind that trial
             if not ours:
                 self._forget(job)
                 return
@@ -110,10 +112,7 @@ class Records:
 
     def heard(self, job: Job, host: Host, holding: Holding, *, greeting: bool) -> None:
         """Learn from a host's report, and tell it the record if it seems not to know it."""
-        if holding.ahead and ahead.is_sealed(holding.ahead, self._state.line_key):
-            told = holding.ahead.record
-            if told.id == job.id and (line := joined(job.recorded, told)) is not job.recorded:
-                self._update(job, line)
+        self._take_line(job, holding)
         state, record, instance = self._state, job.record, holding.instance
         state.watch(job, host)
         if holding.parked and not instance:
@@ -149,6 +148,12 @@ class Records:
         elif behind and not is_empty(holding):
             self.tell(job, host)
 
+    def _take_line(self, job: Job, holding: Holding) -> None:
+        if holding.ahead and ahead.is_sealed(holding.ahead, self._state.line_key):
+            told = holding.ahead.record
+            if told.id == job.id and (line := _furthest(job.recorded, told)) is not job.recorded:
+                self._update(job, line)
+
     def answer_greetings(self, job: Job) -> None:
         """Not at once, or after a failover every save would wait behind news of every job."""
         for host in job.greeted_by:
@@ -165,6 +170,10 @@ class Records:
         state = self._state
         state.jobs[job.id], job.author = job, int(self._authors.new()[:14], 16)
         state.mark(job)
+        if job.record.runner:  # which may never be met, and is then awaited by what it has not saved
+            saved, started_at = job.record.saved, job.ledger.started_at
+            if safe_at := max(saved.captured_at if saved else 0.0, started_at or 0.0):
+                job.save.runner_met(min(state.clock.now, safe_at - state.wall_offset))
         state.health.note_failed_restores(job)
         self._watch_named(job)
         for host in list(state.present.get(job.id, ())):
@@ -233,7 +242,7 @@ class Records:
             known = job.below.pop() if job.below else Below(None, -inf, inf, job.save.safe_at)
             run.runner_changed(known.started_at)
             run.heard_at, run.ran_at_most = known.heard_at, known.ran_at_most
-            job.save.runner_changed(known.safe_at)
+            job.save.runner_changed(known.safe_at, is_lower=True)
             state.order(state.fleet.hosts[top.host], Ask(job.id))
             return
         job.below = [*job.below, known][: len(trials_of(job.recorded))]
@@ -269,6 +278,14 @@ class Records:
                 self._membership.forget_holding(host, job.id)
             elif job.record.campus != state.fleet.campus and host.in_touch:
                 state.forward(host, holding)
+
+
+def _furthest(record: JobRecord, ahead: JobRecord) -> JobRecord:
+    """A line that was kept without the ledger would close a trial that was started meanwhile (rule 17)."""
+    has_rival = record.trial is not None and record.trial not in placements_of(ahead)
+    line = joined(record, ahead)
+    is_behind = has_rival and line.trial != record.trial and drafted_seconds(line) < drafted_seconds(record)
+    return record if is_behind else line
 
 
 def _for_runner(record: JobRecord, instance: InstanceReport) -> object:

@@ -108,8 +108,12 @@ class CampusState:
             job.changing = True
             self.to_broker.append(Change(job.id, job.record.version, action, job.author))
         elif needs_no_ledger(action):  # any other is decided again once there is a broker
-            job.changing = True
-            self.own_changes.append((job, action))
+            self.change_ahead(job, action)
+
+    def change_ahead(self, job: Job, action: Action) -> None:
+        """Of the ledger, which then gets it in a `CatchUp`."""
+        job.changing = True
+        self.own_changes.append((job, action))
 
     def note(self, job: Job, shown: JobState, code: str = "", reason: str = "") -> None:
         record, is_cut_off = job.record, self.is_cut_off(job)
@@ -122,12 +126,14 @@ class CampusState:
         self.change(job, Note(shown, reason, False, code, lost_seconds, is_cut_off))
 
     def is_cut_off(self, job: Job) -> bool:
-        """Whether its runner is silent with the rest of the campus."""
+        """Whether its runner is silent with the rest of the campus, or has like most of it never been heard."""
         host = self.fleet.hosts[job.recorded.runner.host] if job.recorded.runner else None
         if host is None or host.in_touch or host.is_known_gone:
             return False
         is_gathering = job.record.is_cut_off and self.detector.awaits_stragglers(host.since)
-        return is_gathering or not any(lab.in_touch for lab in self.fleet.home_labs)
+        in_touch = sum(lab.in_touch for lab in self.fleet.home_labs)
+        is_unmet = not host.run and 2 * in_touch < sum(len(lab.hosts) for lab in self.fleet.home_labs)
+        return is_gathering or is_unmet or not in_touch
 
     # Slots
 

@@ -55,6 +55,21 @@ def can_be_sent(state: CampusState, job: Job, capture: Capture | None, runner: H
     return bool(saved and base.number <= saved.checkpoint.number and state.holders(job, saved.checkpoint))
 
 
+def awaits_base(state: CampusState, job: Job, capture: Capture) -> bool:
+    """Whether a delta that cannot be sent soon may be, as a host that had its base is restarting."""
+    base = capture.proposal.base
+    if base is None or not state.sources(job, capture.proposal.checkpoint):
+        return False
+    hosts = (*state.named(job.record.holders), *state.present.get(job.id, ()))
+    return any(
+        host.is_checking(job.id)
+        if host.in_touch
+        else state.detector.is_due_back(host)
+        and (host.name in job.record.holders or host.can_send(job.id, base))
+        for host in hosts
+    )
+
+
 def with_receipts(job: Job, proposal: Proposal, *hosts: Host) -> Proposal | None:
     """As the ledger would take it. None while the vault lacks output that the capture carries."""
     committed = job.record.output

@@ -4,17 +4,18 @@ An origin is kept unless doing its work again is quicker than reaching it (rule 
 which the job could have been running from its save, so a wait for a slot costs no origin.
 """
 
-from itertools import islice
+from collections.abc import Iterator
+from itertools import chain, islice
 from math import inf
 from typing import NamedTuple
 
 from tidepool.model.host_messages import InstanceReport
 from tidepool.model.job import Cause, Proposal
-from tidepool.site.copies.facts import can_be_sent
+from tidepool.site.copies.facts import awaits_base, can_be_sent
 from tidepool.site.copies.keeper import Keeper
 from tidepool.site.copies.save import Capture
 from tidepool.site.copies.saving import find_draft, next_proposal
-from tidepool.site.fleet import Host
+from tidepool.site.fleet import Host, Lab
 from tidepool.site.job import Job
 from tidepool.site.links.transfers import Shipment
 from tidepool.site.placement.disk import disk_that_no_host_lends
@@ -37,7 +38,7 @@ class Origin(NamedTuple):
 
 def origins_of(state: CampusState, keeper: Keeper, job: Job, lost: Host) -> list[Origin]:
     """What the top of the job's line has left, the furthest first. The saved checkpoint comes after them."""
-    if lost.is_revoked or not could_be_saved_from(state, job, lost):  # so its work would never count
+    if lost.is_revoked or len(list(islice(_other_labs(state, job, lost), 2))) < 2:  # it would never count
         return []
     if job.record.saved and job.record.saved.end:
         return []
@@ -101,24 +102,30 @@ def left_behind(job: Job, instance: InstanceReport) -> Proposal | None:
 
 
 def may_be_unheard(state: CampusState, job: Job, origin: Origin) -> bool:
-    """Unless all who had it were seen to go, a controller that has just started may yet be told of it."""
+    """A controller that has just started may yet be told of it, unless all who had it were seen to go."""
     checkpoint = origin.capture.proposal.checkpoint
     if origin.is_in_reach or not state.detector.is_in_grace():
-        return False
+        return not origin.is_in_reach and awaits_base(state, job, origin.capture)
     had = [host for host in state.present.get(job.id, ()) if host.can_send(job.id, checkpoint)]
     return any(host.in_touch for host in had) or not had
 
 
 def could_be_saved_from(state: CampusState, job: Job, host: Host) -> bool:
-    """Whether two labs have other hosts, even if they are away for now. The lost one may never return."""
+    """Whether two labs have other hosts, and are not both erased at each boot."""
+    labs = _other_labs(state, job, host)
+    two = list(islice(labs, 2))
+    return len(two) == 2 and any(not lab.is_frail for lab in chain(two, labs))
+
+
+def _other_labs(state: CampusState, job: Job, host: Host) -> Iterator[Lab]:
+    """Even if their hosts are away for now. The lost one may never return."""
     lost = state.runner_of(job)
 
     def could_hold(other: Host) -> bool:
         is_gone = other.is_revoked or other.drained or (other is lost and not other.takes_more)
         return other is not host and not is_gone and other.keeps_copies and job.may_use(other)
 
-    labs = (lab for lab in state.fleet.labs.values() if any(map(could_hold, lab.hosts)))
-    return len(list(islice(labs, 2))) == 2
+    return (lab for lab in state.fleet.labs.values() if any(map(could_hold, lab.hosts)))
 
 
 def keepers_of(state: CampusState, job: Job, draft: Capture) -> list[Host]:

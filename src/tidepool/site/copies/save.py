@@ -166,9 +166,12 @@ class SaveState:
         self.draft, self.earlier_draft = self.known(skipped or draft), self.known(skipped and draft)
         self._go("drafted")
 
-    def runner_changed(self, started_at: float) -> None:
+    def runner_changed(self, started_at: float, *, is_lower: bool = False) -> None:
+        """The time that was spent on a dropped trial's work counts against what lies below it too."""
+        held_back = self.held_back
         self.safe_at, self.wanted_since, self.shelved = started_at, None, None
         self.runner_is_well()
+        self.held_back = held_back if is_lower else self.held_back
         self.draft = self.earlier_draft = self.latest = None
         self._go("runner_changed")
 

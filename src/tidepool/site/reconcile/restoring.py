@@ -123,6 +123,11 @@ class Restoring:
             self._claim(job, *ready, runner, why=move.why)
         return True
 
+    def awaits_hosts(self, job: Job) -> bool:
+        """Its campus is back from a cut-off, in which any host may have got a draft that no ledger knows."""
+        has_line = job.recorded.runner is not None and job.run.may_try(needs_trial=False)
+        return has_line and self._state.detector.is_back_from_cut()
+
     def may_start_trial(self, job: Job) -> bool:
         """From a draft."""
         return bool(self._state.line_key) and self._may_start(job)
@@ -142,12 +147,14 @@ class Restoring:
                 self._state.note(job, _shown(job), *reasons.being_restored(job, job.run.candidate.host))
             elif job.record.reason_code == Reason.NO_ROOM_ON_HOSTS:
                 self._state.note(job, JobState.QUEUED)
-        elif job.run.from_draft is None and (lost is None or is_dead) and not self._state.is_alone:
+        elif (
+            not (origin or self._state.is_alone) and (lost is None or is_dead) and not self.awaits_hosts(job)
+        ):
             self._claim(job, *ready, lost)
         elif origin or job.run.may_try(self._state.is_alone):
             self._claim(job, *ready, lost, on_trial=True)
         elif lost and self.may_take_over(
-            lost, job.run.started_at, ready[0], lost.since, lost.since - job.unsaved_since
+            lost, job.run.started_at, ready[0], lost.since, job.unsaved_seconds(lost.since)
         ):
             self._claim(job, *ready, lost)
 
@@ -184,7 +191,7 @@ class Restoring:
     def _patience(self, job: Job, *, is_dead: bool) -> float:
         """A silent runner may still have the work, and is awaited as long as that would take again."""
         lost = self._state.runner_of(job)
-        work = lost.since - job.unsaved_since if lost and not is_dead else 0.0
+        work = job.unsaved_seconds(lost.since) if lost and not is_dead else 0.0
         return self._state.tuning.stay_seconds + max(work, 0.0)
 
     def _strand(self, job: Job, checkpoint: Checkpoint, lost: Host | None) -> None:
@@ -253,9 +260,11 @@ class Restoring:
         claim = Claim(host.name, ready.ticket, ready.origin, on_trial, ran, why, outcome)
         if draft := job.run.from_draft:
             age, behind = self._state.clock.now - draft.at, ran - draft.proposal.ran_seconds
+            if old and job.run.started_at is None:  # this controller has never heard it
+                behind = old.since - draft.at
             claim = replace(claim, behind=max(0.0, behind), draft=draft.proposal, draft_age=max(0.0, age))
         elif old and on_trial:
-            claim = replace(claim, behind=max(0.0, old.since - job.unsaved_since))
+            claim = replace(claim, behind=max(0.0, job.unsaved_seconds(old.since)))
         holdings = (each.holdings[job.id] for each in self._state.present.get(job.id, ()) if each.in_touch)
         job.run.weighed = {each for holding in holdings for each in (*holding.copies, *holding.in_memory)}
         self._state.change(job, claim)

@@ -136,7 +136,7 @@ class Returns:
     def _awaited(self, job: Job, runner: Host, instance: InstanceReport | None) -> Host | None:
         state, record, detector = self._state, job.record, self._state.detector
         parked = parked_on(job, runner)
-        if job.run.candidate:
+        if job.run.candidate and not job.run.candidate.draft:
             return None
         # An agent may go before its last word is heard.
         if (parked or (instance.ending is None if instance else not runner.run)) and detector.is_due_back(
@@ -144,6 +144,8 @@ class Returns:
         ):
             return None if parked and self._is_out(job, runner, parked) else runner
         if record.draft is None or any(not host.back_in for host in state.sources(job, record.draft)):
+            return None
+        if job.run.candidate and job.run.candidate.host.takes_more and job.run.candidate.asked_at:
             return None
         for host in state.present.get(job.id, ()):
             if host.in_touch and host.is_checking(job.id):
@@ -175,6 +177,8 @@ class Returns:
             state.change(job, Skip(parked.checkpoint, 0.0, parked.proposal))
         elif parked.follows and parked.follows.number == record.next_number:
             state.change(job, Skip(parked.follows, keeps_draft=runner.knows_skips))
+        elif state.line_key:  # a cut-off campus used up the numbers between, and that line is forgotten
+            state.change_ahead(job, Skip(parked.checkpoint, 0.0, parked.proposal))
         else:
             return False
         return True

@@ -64,7 +64,8 @@ class Running:
         requests.follow_request(state, job)
         if job.trial and self._trials.is_overtaken(job, job.trial, runner, instance):
             return
-        if self._returns.holds_up(job, runner, instance):
+        asks_for_last = runner.in_touch and instance and self._saving.asks_for_last(job, runner, instance)
+        if asks_for_last or self._returns.holds_up(job, runner, instance):
             self._restoring.enter(job, RunPhase.GRACE)
         elif job.trial and self._trials.is_unheard(job, runner):
             self._restoring.enter(job, RunPhase.SPECULATIVE)

@@ -40,7 +40,9 @@ class Trials:
     def is_overtaken(self, job: Job, trial: Trial, host: Host, instance: InstanceReport | None) -> bool:
         """If so, it is dropped."""
         below = placements_of(job.recorded)[:-1]
-        if any(self._is_back(job, each) for each in below) or self._is_unsound(job, trial, instance, below):
+        if back := next((each for each in below if self._is_back(job, each)), None):
+            self._drop(job, host, f"{back.host} is back.")
+        elif self._is_unsound(job, trial, instance, below):
             self._drop(job, host)
         elif ahead := next((each for each in below if self._has_left_more(job, each)), None):
             self._drop(job, host, f"Later work from {ahead.host} has turned up.")
@@ -118,8 +120,10 @@ class Trials:
         trials = trials_of(job.recorded)
         # Waiting costs a running trial nothing, so the time that its origin takes to save does not count.
         is_from_saved = trials[-1].origin == job.record.checkpoint
-        counted_from = max(job.run.on_trial_since, job.save.saved_at) if is_from_saved else inf
-        return self._restoring.may_take_over(lost, since, host, counted_from, trials[0].behind)
+        began = (len(trials) > 1 and job.run.started_at) or job.run.on_trial_since
+        counted_from = max(began, job.save.saved_at) if is_from_saved else inf
+        behind = max(each.behind for each in trials)
+        return self._restoring.may_take_over(lost, since, host, counted_from, behind)
 
     def _outwaits_cut(self, job: Job, host: Host) -> bool:
         return not host.local and self._restoring.outwaits_cut(job, job.run.on_trial_since)
@@ -139,7 +143,7 @@ class Trials:
         self._move(job, host, instance)
         if state.is_alone or run.only_drafts:
             self._saving.keep_drafts(job, trial.placement.epoch, host, instance)
-        elif is_from_saved and not rival:
+        elif is_from_saved and not (rival or self._restoring.awaits_hosts(job)):
             lost = job.recorded.runner and state.fleet.hosts[job.recorded.runner.host]
             why = reasons.fate_of(lost, job) if lost else ""
             state.change(
@@ -147,6 +151,7 @@ class Trials:
             )
         elif not is_from_saved and not self._save(job, trial, host, instance):
             run.failed_trials.add(instance.ticket)
+            job.save.held_back.add(job.unsaved_seconds(state.clock.now))
             self._drop(job, host, f"Its trial on {host.name} could not be saved.")
         state.note(job, JobState.RESTORING, *reasons.on_trial(rival, host, is_from_saved))
 
@@ -219,18 +224,26 @@ class Trials:
         is_dead = host.in_touch or host.is_known_gone
         if self._rescue.keeps_work(job, host, resumes_after(job, ending), is_dead=is_dead):
             pass
-        elif not is_dead and self._may_be_paused(job, trial, host):
+        elif is_dead:
+            self._drop(job, host)
+        elif self._is_all_at_stake(job, host):
+            self._restoring.step(job, host, is_dead=False)  # beside it, as beside a silent runner
+        elif self._may_be_paused(job, host):
             self._restoring.enter(job, RunPhase.GRACE)
         else:
             self._drop(job, host)
 
-    def _may_be_paused(self, job: Job, trial: Trial, host: Host) -> bool:
-        """Nothing can run beside a silent trial without closing it, so it is worth a part of its work."""
-        state, draft = self._state, job.record.draft
+    def _is_all_at_stake(self, job: Job, host: Host) -> bool:
+        """No draft of its line is in reach, and it has enough work to be worth a longer line."""
+        state = self._state
+        has_draft = any(state.sources(job, each) for each in job.recorded.drafts)
+        return not has_draft and job.unsaved_seconds(host.since) > state.tuning.recheck_seconds
+
+    def _may_be_paused(self, job: Job, host: Host) -> bool:
+        """A start from a draft below it would close it, so it is worth a part of its own work."""
         at_stake = host.since - (job.run.started_at or host.since)
-        if not (draft and draft == trial.origin and state.sources(job, draft)):
-            at_stake += trial.ran_before - job.saved_seconds
-        return not state.clock.reached(host.since + min(PAUSE_SHARE * at_stake, state.tuning.pause_seconds))
+        patience = min(PAUSE_SHARE * at_stake, self._state.tuning.pause_seconds)
+        return not self._state.clock.reached(host.since + patience)
 
     def _drop(self, job: Job, host: Host, why: str = "") -> None:
         self._restoring.enter(job, RunPhase.SPECULATIVE)

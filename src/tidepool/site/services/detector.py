@@ -141,6 +141,11 @@ class FailureDetector:
         """The campus's first host is back, and some of its labs may have none yet."""
         return self._clock.now < self._back_at + self._tuning.grace_seconds / 2
 
+    def is_back_from_cut(self) -> bool:
+        """And some of its hosts may be yet to call."""
+        is_in_that_grace = self._grace_from == self._back_at and self.is_in_grace()
+        return is_in_that_grace and any(lab.in_touch < len(lab.hosts) for lab in self._fleet.home_labs)
+
     def awaits_stragglers(self, missed_at: float) -> bool:
         """Whether hosts that were missed then, or in an outage that has just ended, may only be late."""
         return self._clock.now < max(missed_at, self._grace_until) + self._tuning.straggler_seconds

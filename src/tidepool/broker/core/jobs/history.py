@@ -83,7 +83,12 @@ class Histories:
         placed, trials = placements_of(old), trials_of(old)
         is_adoption = new.runner is not None and new.runner == old.trial
         heirs = dict(zip(reversed(placed[:-1]), reversed(trials), strict=False))
-        if not is_adoption:  # a long line's first trial is written with those that it leaves out
+        if is_adoption:  # a trial from the saved checkpoint has nothing of those below it but the runner
+            fresh = [each.placement for each in trials if each.origin == old.checkpoint][-1:]
+            passed = placed[bool(old.runner) : placed.index(fresh[0])] if fresh else []
+            heirs = {each: heir for each, heir in heirs.items() if each not in passed}
+            heirs |= {old.runner: trials[len(passed)]} if old.runner and passed else {}
+        else:  # a long line's first trial is written with those that it leaves out
             ends = {trials[0].placement, *left_out(new)} if trials and left_out(new) else set()
             heirs = {each: heir for each, heir in heirs.items() if each in ends}
         for placement in placed:

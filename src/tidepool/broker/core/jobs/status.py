@@ -212,7 +212,8 @@ class Viewer:
             # A trial from the save may yet give way to the runner. One from a draft has the runner's work.
             is_beside = record.is_cut_off or trials_of(record)[0].origin == record.checkpoint
             is_beside &= record.runner is not None
-            at_risk = max(at_risk * is_beside, self._histories.seconds_on_trial(record))
+            silent = (each.behind for each in record.trials[1:] if each.origin == record.checkpoint)
+            at_risk = max(at_risk * is_beside, self._histories.seconds_on_trial(record), *silent)
             top = seen_by(record, record.trial.epoch)
         if top.draft and top.drafted_at:
             view = replace(view, draft_age_seconds=max(0.0, self._clock.wall - top.drafted_at))
