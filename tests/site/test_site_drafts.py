@@ -219,7 +219,7 @@ def test_a_reclaimed_runner_does_not_wait_for_ever_for_a_draft_that_cannot_get_o
     pool.barriers.hides_relays = True
     runner.lend(False)
     pool.until(lambda: record(pool, job).epoch > 1, 300)
-    assert pool.starts(job)[-1].origin == saved
+    assert pool.oracle.runs[record(pool, job).runner.ticket].origin == saved
 
 
 def test_a_new_controller_saves_the_draft_that_an_earlier_one_made(pool, job):
