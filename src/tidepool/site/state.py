@@ -126,7 +126,7 @@ class CampusState:
         self.change(job, Note(shown, reason, False, code, lost_seconds, is_cut_off))
 
     def is_cut_off(self, job: Job) -> bool:
-        """Whether its runner is silent with the rest of the campus, or has like most of it never been heard."""
+        """Whether its runner is silent with all its campus, or like most of that has never been heard."""
         host = self.fleet.hosts[job.recorded.runner.host] if job.recorded.runner else None
         if host is None or host.in_touch or host.is_known_gone:
             return False
