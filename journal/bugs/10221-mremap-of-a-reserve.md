@@ -10,6 +10,6 @@ State: fixed.
 
 **What is left.** Two parts that have content, with an empty one between them, were perhaps once one mapping, and are not joined again. Nor are pages that forked processes share, which Linux does not join either.
 
-**Cost.** Three more calls and a fault for each mapping with content, in a restore.
+**Cost.** Three more calls and a fault for each mapping with content, in a restore. With 20,000 it took 0.83 s for 0.70 (medians of three, on a busy machine).
 
 **Test.** "a reserve that is taken up in steps" in `tests/snapshot/test_shared_state.py`.

@@ -30,6 +30,11 @@ def is_local(path: Path) -> bool:
     return bool(os.major(path.stat().st_dev)) or copies_on_write(path)
 
 
+def stamps_at_once(path: Path) -> bool:
+    """A file's first write through a new mapping. ZFS waits until it writes the page out."""
+    return is_local(path) and _kind_of(path) != _ZFS
+
+
 def status_on_disk(descriptor: int) -> os.stat_result | None:
     """Of an open file, if it `is_local`."""
     return os.fstat(descriptor) if is_local(Path(f"/proc/self/fd/{descriptor}")) else None

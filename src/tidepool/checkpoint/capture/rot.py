@@ -59,6 +59,8 @@ class RotWatch:
 
     def adopt(self, manifest: Manifest, directory: Path, virtual: Mapping[str, os.stat_result]) -> None:
         """Between a restore and the job's start. `virtual` has the virtual files that lie on a disk."""
+        if not file_systems.stamps_at_once(directory):
+            virtual = {name: status for name, status in virtual.items() if name.startswith("host/")}
         stamps = np.zeros(len(manifest.sizes), STAMP)
         for index, status in _restored_files(manifest, directory, virtual):
             stamps[index] = stamp_of(status)
@@ -119,7 +121,7 @@ def _restored_files(
     manifest: Manifest, directory: Path, virtual: Mapping[str, os.stat_result]
 ) -> Iterator[tuple[int, os.stat_result]]:
     """By their entries, without any that the restore itself has since written or cannot reach."""
-    top, depth, is_local = b"", 0, file_systems.is_local(directory)
+    top, depth, is_local = b"", 0, file_systems.stamps_at_once(directory)
     with Cursor(directory) as cursor:
         for index, entry in islice(enumerate(manifest.entries), 1, None):
             while depth >= entry.depth:
