@@ -1,6 +1,6 @@
 # 10201: a write that the disk refused passed for success
 
-State: fixed.
+State: fixed, but for a write with `O_DIRECT` on ext4 or XFS. The kernel reports that failure to the program alone, and keeps no note of it. That is an expected failure.
 
 **Found by** independent testing of disks. A safe host's XFS lay on a thin disk whose backing store was full for a second. The job succeeded, and its result of 8 MB was zeros.
 Such zeros were also saved, and a restore whose own writes failed went on from other bytes than its checkpoint had.

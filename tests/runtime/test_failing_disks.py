@@ -40,12 +40,13 @@ class Disk:
         self.path = mount(top / "disk", "-o", "loop", image)
         subprocess.run(["fstrim", self.path], check=True)
 
+    def refuse_writes(self):
+        subprocess.run(["mount", "-o", f"remount,size={shutil.disk_usage(self._store).used}", self._store])
+
     def write_back(self, path, fails=True):
         """As the kernel does in time, which takes nobody's report of an error."""
         if fails:
-            subprocess.run(
-                ["mount", "-o", f"remount,size={shutil.disk_usage(self._store).used}", self._store]
-            )
+            self.refuse_writes()
         with path.open("rb") as file:
             while _is_cached(path):
                 os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
@@ -144,6 +145,15 @@ async def test_a_failure_from_before_the_agent_sends_no_job_back(begin, mount, t
     disk.write_back(write_table(disk.path))
     _, _, sandbox = await begin(disk, "true")
     assert await sandbox.next_event() == Outcome(Cause.EXITED, 0)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="10201: only the program is told")
+async def test_nor_does_an_end_after_a_direct_write_that_failed(begin, mount, tmp_path):
+    command = f"{WAIT}; dd if=/dev/urandom of=out bs=1M count=8 oflag=direct; true"
+    _, launch, sandbox = await begin(disk := Disk(tmp_path, mount, "xfs"), command)
+    disk.refuse_writes()
+    (launch.directory / "go").touch()
+    assert not (await sandbox.next_event()).is_success
 
 
 def turn_read_only(disk):

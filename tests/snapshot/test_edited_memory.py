@@ -13,6 +13,12 @@ for _ in "123":
 """
 
 
+def edit(job, size):
+    job.launch.limits = replace(job.launch.limits, memory=size * MIB)
+    for follow in job.launch.use.on_resize:
+        follow(job.launch.limits)
+
+
 @pytest.mark.parametrize("is_restored", [False, True])
 async def test_up_and_down(start, is_restored):
     job = await start(python=PROGRAM, memory=300 * MIB)
@@ -21,9 +27,16 @@ async def test_up_and_down(start, is_restored):
         await job.rehearse()
         if is_restored:
             await job.restore(await job.save())
-        job.launch.limits = replace(job.launch.limits, memory=size * MIB)
-        for follow in job.launch.use.on_resize:
-            follow(job.launch.limits)
+        edit(job, size)
         job.go_on()
     result = await job.finish()
     assert result.stdout == "1800 1800\n200 200\n400 400\n", result
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="10213: a later step inherits the variables")
+async def test_so_do_the_variables_that_size_javas_heap(start):
+    job = await start(python="move(); os.system('echo $JAVA_TOOL_OPTIONS')", memory=300 * MIB)
+    assert await job.at_move()
+    edit(job, 1800)
+    job.go_on()
+    assert f"MaxRAM={300 * MIB}" not in (await job.finish()).stdout

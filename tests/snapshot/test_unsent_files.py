@@ -122,8 +122,12 @@ def laid_out(tmp_path, **counts):
         (60_000, "large", "dd if=/dev/zero of=a bs=80 count=20000; dd if=a of=b bs=80"),
         (0, "small", "dd if=/dev/zero of=a bs=80 count=20000; dd if=a of=b bs=80"),
         (0, "large", "exec 3>>log 4>>other; for i in $(seq 20000); do echo >&3; echo >&4; done"),
+        pytest.param(
+            *(0, "large", "seq 999 | tee a >b; exec 3<a 4<b; while read -u3 && read -u4; do :; done"),
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="10223: too few watches"),
+        ),
     ],
-    ids=["with watches to spare", "in another folder", "writes"],
+    ids=["with watches to spare", "in another folder", "writes", "reads"],
 )
 def test_a_jobs_own_work_beside_many_placeholders_is_not_heard(
     tmp_path, monkeypatch, kernels_limit, folder, script
