@@ -36,6 +36,7 @@ A capture that has outlasted its job is parked too, if it is whole. A host that 
 
 - **The last capture was called for by a time stamp,** as before a time limit. An earlier capture of the same instant then passed for it. The test of orders found that, and the stop now has its own state.
 - **A job that was captured for a limit as the agent was stopped was always kept frozen,** to be captured again for the disk. Behind an open proposal there can be no third capture, so it waited for nothing. That one is whole, and is parked as it is.
+- **A last capture that was not to be parked was a delta.** At a reboot of all, an erased host's then had no base in reach, and its job was already killed (seed 17 with `--long-jobs`). At the agent's stop it is now always whole, if that fits.
 
 ## What it costs
 

@@ -107,7 +107,8 @@ class Agent(Shell):
                 worker.halt_if_standing()
             require(not self.executing, "the owner", f"{self.machine.node} runs a job after a reclaim")
         if isinstance(event, events.MemoryWanted):
-            kept = [each.run.job for each in self.workers.values() if each.is_halted and not each.run.fate]
+            halted = (each for each in self.workers.values() if each.is_halted and not each.is_spilled)
+            kept = [each.run.job for each in halted if not each.run.fate]
             require(not kept, "the owner", f"{self.machine.node} keeps {kept} in memory that is wanted")
         if isinstance(event, events.Lending) and not event.lending and self.in_memory:
             self.process.after(0.1, self._give_up_drafts)

@@ -60,7 +60,7 @@ class Worker:
         self._receipts = list(order.draft.receipts if order.draft else ())
         self._is_uploading = self._is_prepared = self._is_due = self._is_up = self.is_halted = False
         self._stands = False  # for its last capture
-        self.may_carry = False
+        self.may_carry = self.is_spilled = False
         self._may_go_on_uploading: Reply[None] = Reply()
         self._refusal: TidepoolError | None = None
         self._carried: tuple[tuple[Head, Lines], ...] = ()  # they lead to `_uploaded`
@@ -112,6 +112,9 @@ class Worker:
                 self._world.oracle.handing_in(self.run, effect.epoch)
                 self._halt()
                 self._begin(self._upload_end, effect)
+            case effects.Spill():
+                self.is_spilled = True
+                self._agent.process.after(0.0, self._agent.tell, events.Spilled(*self._names))
             case effects.Kill():
                 if self.run.machine.is_lent and not (self.is_halted or self._stands):
                     self.run.fate = self.run.fate or Outcome(Cause.TIME_LIMIT)

@@ -8,6 +8,6 @@ State: fixed. It was a wrong answer, against P3.
 
 **Fix.** Heads go with the capture that they are for, and each upload begins with none. The retaken snapshot is the job's last, so its upload is not put off.
 
-The retaken snapshot still has the first one's running time. A job that goes on from it gets that much more than its limit.
+The retaken snapshot also had the first one's running time, so the restored job passed its limit. It now has its own.
 
 **Test.** `tests/host/test_last_captures.py`: a retaken capture is never sealed with the first one's output.

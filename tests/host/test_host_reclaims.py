@@ -78,16 +78,30 @@ def test_all_goes_when_the_owner_needs_the_memory(stage):
     assert not host.core.vacating
 
 
-@pytest.mark.parametrize(("stage", "seconds"), [(halted, HALT_SECONDS), (captured, RECLAIM_SECONDS)])
-def test_all_goes_at_a_deadline(stage, seconds):
-    host = stage()
-    assert host.wait(seconds - 1) == ""
-    assert host.wait(1) == "Remove"
+def test_a_job_that_will_not_stop_goes_at_a_deadline():
+    host = halted()
+    assert (host.wait(HALT_SECONDS - 1), host.wait(1)) == ("", "Remove")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="9724: it goes with the job's memory")
-def test_a_last_capture_that_no_peer_has_by_the_deadline_is_kept_on_the_disk():
-    assert "PersistCopy" in captured().wait(RECLAIM_SECONDS)
+def test_so_does_a_capture_that_finds_no_room_on_the_disk():
+    host = captured()
+    assert (host.wait(RECLAIM_SECONDS - 1), host.wait(1)) == ("Spill", "Remove")
+
+
+@pytest.mark.parametrize("is_behind_another", [False, True])
+def test_a_last_capture_that_no_peer_has_by_the_deadline_is_kept_on_the_disk(is_behind_another):
+    host, last = Script().run(), SECOND if is_behind_another else FIRST
+    if is_behind_another:
+        assert host.step(events.SafePoint) + host.captured(FIRST) == "Capture"
+    assert host.tell(RECLAIM) + " " + host.step(events.SafePoint) + host.wait(600) == "Halt Capture"
+    assert host.captured(last) + " " + host.wait(300) == "Kill Spill"
+    host.step(events.Spilled)
+    assert (host.core.vacating, host.tell(events.MemoryWanted()), host.wait(3000)) == (0, "", "")
+    if is_behind_another:
+        assert host.instance.ending is None
+        host.news(saved=saved(FIRST))
+    assert (host.instance.proposal.checkpoint, host.instance.phase) == (last, Phase.ENDED)
+    assert "Remove" in host.news(saved=saved(last), runner=None, epoch=0)
 
 
 @pytest.mark.parametrize("wish", [events.Lending(False, saves=False), events.Lending(False, serving=False)])

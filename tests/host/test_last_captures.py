@@ -10,18 +10,21 @@ import pytest
 from msgspec.structs import replace
 
 from tests.checkpoint.copy_helpers import new_store, tracker_of
-from tests.host.test_host_agent import QUEUED, SPEC, pool  # noqa: F401
+from tests.exits import exit_after
+from tests.host.test_host_agent import QUEUED, SPEC, pool, transfer_order  # noqa: F401
 from tests.host.test_host_parts import append
 from tidepool.checkpoint import extra
 from tidepool.checkpoint.capture.tracker import Tracker
 from tidepool.drivers.interface import OutputPositions
 from tidepool.files import segments
 from tidepool.host import parking
-from tidepool.host.core import departure, effects, events
+from tidepool.host.core import departure, effects, events, stops
+from tidepool.host.instance import saving
 from tidepool.host.instance.output import PutOff, Spool
 from tidepool.host.instance.saving import SaveAttempt
 from tidepool.host.instance.uploads import Uploads
 from tidepool.host.instance.worker import Worker
+from tidepool.host.lending import owner
 from tidepool.host.parking import Note, Parking
 from tidepool.host.servers.vault import VaultClient
 from tidepool.model.errors import Code
@@ -167,3 +170,25 @@ async def test_a_parked_jobs_output_goes_at_the_rate_that_is_granted(pool, monke
         await host.says(Holding, lambda held: held.uploading)
     host.channel.send(SetResultRate("7", ANY_RATE))
     await host.says(Holding, lambda held: held.parked.proposal)
+
+
+async def test_a_reclaimed_jobs_large_capture_can_be_sent_from_the_disk(pool, monkeypatch):  # noqa: F811
+    monkeypatch.setattr(stops, "SPILL_SECONDS", stops.RECLAIM_SECONDS)
+    site, spilled, spill = await pool.controller(), asyncio.Queue(), saving.spill
+
+    async def watched(place, tracker):
+        before = tracker.held.memory_bytes
+        spilled.put_nowait((before, is_so := await spill(place, tracker), tracker.held.memory_bytes))
+        return is_so
+
+    monkeypatch.setattr("tidepool.host.instance.worker.spill", watched)
+    runner, holder = await pool.start("a", site), await pool.start("b", site)
+    script = f"{exit_after('head -c 80M /dev/urandom >state')}; sleep 600"
+    await runner.run(QUEUED, replace(SPEC, command=("sh", "-c", script)))
+    proposal = (await runner.says(Holding, lambda held: held.instance.proposal)).instance.proposal
+    owner.reclaim(pool.path / "a")
+    before, is_so, after = await asyncio.wait_for(spilled.get(), 30)
+    assert (before >= 80 << 20, is_so, after) == (True, True, 0)
+    for end in (runner, holder):
+        end.channel.send(transfer_order("t", proposal.checkpoint, runner.peer, holder.peer, 2**27, 2**40))
+    await holder.says(Holding, lambda held: proposal.checkpoint in held.copies)

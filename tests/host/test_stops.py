@@ -195,14 +195,15 @@ def stays(host, is_heard):
 
 @pytest.mark.parametrize("is_heard", [False, True])
 def test_an_erased_host_works_on_and_stays_however_late_its_controller_is(is_heard):
-    worker = Worker(host := running())
+    worker = Worker(host := running().save(FIRST))
     worker.tell(events.Welcomed(can_save=True, is_erased=True))
     worker.tell(CAUSES["reboot"])
     worker.run(100)
     assert not (worker.captures or host.core.may_leave(host.now, is_heard=is_heard))
     worker.tell(Stay("7", 10.0, is_erased=True))
     worker.run(1)
-    assert [each.parks for each in worker.captures] == [False] and stays(host, is_heard) > 1000
+    assert [(each.parks, each.base) for each in worker.captures] == [(False, None)]
+    assert stays(host, is_heard) > 1000
     host.news(saved=saved(host.instance.proposal.checkpoint))
     assert stays(host, is_heard) == 0
 

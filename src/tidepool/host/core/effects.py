@@ -92,6 +92,12 @@ class Resize(InstanceEffect, frozen=True):
 class Kill(InstanceEffect, frozen=True):
     """SIGKILL the command, and keep its directory and its uploads."""
 
+    ran_seconds: float = 0.0  # for a snapshot that is taken again first
+
+
+class Spill(InstanceEffect, frozen=True):
+    """Move a killed job's captures to the disk, and free all its memory: `Spilled`, if there was room."""
+
 
 class Remove(InstanceEffect, frozen=True):
     """SIGKILL the command, give up all work for the instance, and delete its directory."""
@@ -167,6 +173,7 @@ InstanceWork: TypeAlias = (
     | UploadEnd
     | Resize
     | Kill
+    | Spill
     | Remove
 )
 CopyWork: TypeAlias = SendCopy | ReceiveCopy | SetRate | CancelTransfer | DropCopy | VerifyCopy

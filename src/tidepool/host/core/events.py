@@ -134,6 +134,10 @@ class CaptureFailed(InstanceEvent, frozen=True):
     pause: float = 0.0  # what the attempt cost the job
 
 
+class Spilled(InstanceEvent, frozen=True):
+    pass
+
+
 class Stopped(InstanceEvent, frozen=True):
     """The command has ended, or some work for the instance has failed for good."""
 
@@ -309,6 +313,7 @@ Progress: TypeAlias = (
     | Captured
     | OutputVouched
     | CaptureFailed
+    | Spilled
     | Stopped
     | EndUploaded
     | ResultsRefused

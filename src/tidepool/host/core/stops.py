@@ -34,7 +34,8 @@ EARLIER_SAVE_SECONDS = 1.0  # for which a last capture waits for the answer to t
 LEAST_SENDING_SECONDS = 600.0
 NO_HOLDERS_SECONDS = 10.0
 
-RECLAIM_SECONDS = 1200.0  # for which a job or its last capture may stay on a host that its owner is using
+RECLAIM_SECONDS = 1200.0  # for which a job or its last capture may take memory that its owner has taken back
+SPILL_SECONDS = 300.0  # before then, the capture moves to the disk. So long again before, it is taken.
 HALT_SECONDS = 60.0  # for a guest that offers no safe point, or a snapshot that hangs
 
 LAST_SAVE_SECONDS = (1.0, 30.0)  # the least and the most ahead of a time limit, if the job answers at once
@@ -143,10 +144,13 @@ class LastSave:
     overtakes_at: float = inf  # it waits no longer for the answer to the capture before it
     departs_at: float = inf  # the agent waits no longer for a capture
     doubts_capture: bool = False  # one was under way when the agent was stopped, on such a host
+    wants_whole: bool = False  # since the holders of its base may be leaving too
     parks: bool = False  # the capture is yet to be written to the host's own disk
     is_parked: bool = False
     is_capturing: bool = False  # for the last time
-    is_to_park: bool = False  # that capture
+    is_whole: bool = False  # that capture
+    spills: bool = False  # it is being moved to the disk, for the owner's sake
+    is_spilled: bool = False
     freed_at: float = -inf  # when an earlier capture ceased to stand in its way
     taken: Checkpoint | None = None
     taken_at: float = inf
@@ -161,7 +165,7 @@ class LastSave:
     def is_with_a_peer(self, record: JobRecord) -> bool:
         return self.taken is not None and is_with_a_peer(record, self.taken)
 
-    def ends_at(self, record: JobRecord, heard_since: float) -> float:
+    def ends_at(self, record: JobRecord, heard_since: float, *, is_queued: bool) -> float:
         """When the instance ends, unless the record changes first. Ask only between captures.
 
         `heard_since` is when its controller last found a broker, without which nothing can be saved.
@@ -169,6 +173,8 @@ class LastSave:
         if self.taken is None:
             capture_by = max(self.stop.capture_by, self.freed_at + SNAPSHOT_SECONDS)
             return min(inf if self.hold is Hold.STOPPED else capture_by, self.departs_at)
+        if is_queued:  # a controller would rescue only the capture before it
+            return inf
         if self.taken == record.checkpoint or not self.stop.awaits_save:
             return -inf
         # Another host can go on from a draft, but a limit is for the ledger to judge, which closes the epoch.

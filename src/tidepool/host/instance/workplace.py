@@ -97,10 +97,16 @@ class Workplace:
         most = self.order.record.needs.disk + self.order.spec.extra_disk
         if memory_room and (folder := self.services.runtime.folder_in_memory(self.order.spec, most)):
             self._in_memory = folder
-            self.borrowed.push_async_callback(in_thread, folder.remove)
+            self.borrowed.push_async_callback(self.free_directory)
             self.directory, self.memory_room = folder.directory, memory_room
         else:
             await in_thread(self.directory.mkdir)
+
+    async def free_directory(self) -> None:
+        """If it is in memory."""
+        folder, self._in_memory = self._in_memory, None
+        if folder:
+            await in_thread(folder.remove)
 
     def require_intact(self) -> None:
         """Call after reading the directory or hearing of the job's end, and before believing either."""
