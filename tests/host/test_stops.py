@@ -259,3 +259,13 @@ def test_a_trial_on_a_host_that_has_written_enough_is_saved_before_it_goes():
     assert host.tell(events.Written(95 * GIB)) == "SetDue"
     assert host.step(events.SafePoint) + host.captured(FIRST) == "Capture"
     assert "Remove" in host.news(saved=saved(FIRST), runner=host.record.trial, trial=None, trials=())
+
+
+def test_a_shutdown_waits_for_a_parked_jobs_output_only_while_a_broker_answers():
+    host = running()
+    host.tell(CAUSES["shutdown"])
+    assert host.wait(1) + " " + host.step(events.SafePoint) == "SetDue Capture"
+    host.tell(events.Parked("7", Parked(FIRST, 101.0), events.Copy(FIRST, 1, 1)))
+    assert stays(host, is_heard=True) == 599
+    host.tell(events.CutOff(is_so=True))
+    assert stays(host, is_heard=True) == 20

@@ -54,12 +54,13 @@ class Departure:
         """On a job that offers no capture."""
         return max(max(self._stepped_at, instance.works_until) + LEAVING_SECONDS, self._asked_until)
 
-    def is_over(self, shares: Iterable[Share], now: float, *, is_heard: bool) -> bool:
+    def is_over(self, shares: Iterable[Share], now: float, *, is_heard: bool, has_vault: bool = True) -> bool:
         """`is_heard`: by a controller."""
         longest = LONGEST_LEAVING_SECONDS if self.keeps_disk else LONGEST_STAY_SECONDS
-        return now >= self._began + longest or not any(self._awaits(each, now, is_heard) for each in shares)
+        is_late = now >= self._began + longest
+        return is_late or not any(self._awaits(each, now, is_heard, has_vault) for each in shares)
 
-    def _awaits(self, share: Share, now: float, is_heard: bool) -> bool:
+    def _awaits(self, share: Share, now: float, is_heard: bool, has_vault: bool) -> bool:
         instance, copies = share.instance, share.copies
         if copies.is_persisting or share.has_only_work(counts_disk=self.keeps_disk):
             return True
@@ -71,7 +72,7 @@ class Departure:
         if now < self._asked_until and (has_directory or share.has_lost_jobs_work):
             return True
         # Otherwise the controller is given a while to ask for what is here.
-        if instance and instance.is_being_captured and is_heard and not self.resumes_here:
+        if instance and instance.is_being_captured and is_heard and has_vault and not self.resumes_here:
             return True  # it is parked, and cannot be sent before its output
         if instance and has_directory:
             is_safe = self.resumes_here and share.parked is not None and not instance.end.outcome
