@@ -6,7 +6,7 @@ State: fixed. Found by independent testing against real servers.
 
 **Cause.** The server's 304 and its 200 were believed as they stood.
 
-**Fix.** An empty `ETag` is none, and so is that of a file which was changed in the second of the answer. A 304 counts only if the file's time is the same too; if it does not say, one byte is asked for, and its `ETag`, time and length are compared. An empty answer is checked by HEAD, as `aws s3 cp` does, for which the client signs a second query. A web page is refused if a redirect to another name led to it, or if the name is of another kind of file.
+**Fix.** An empty `ETag` is none, and so is that of a file which was changed in the second of the answer. A 304 counts only if the file's time is the same too; if it does not say, one byte is asked for, and its `ETag`, time and length are compared. An empty answer is checked by HEAD, as `aws s3 cp` does, for which the client signs a second query. A web page, by its label and its first bytes, is refused if a redirect to another name led to it, or if the name is of another kind of file.
 
 **Not chosen.** A new field in the request for the second signature: brokers of 0.6.0 refuse unknown fields, so it is a header. A HEAD from the client: it may not reach the server.
 

@@ -29,6 +29,10 @@ PROGRAM, PLAN, CHANGES = f"{OWN}/in_job.py", f"{OWN}/plan", f"{OWN}/changes"
 LOOKS, COMPLAINT = f"{OWN}/looks.py", f"{OWN}/complaint"
 RULE_SOFTWARE = f"{OWN}/rule_software.py"
 SNAKEFILE = ""  # among the names of modules
+_CANNOT_BE_SENT = (
+    "In its job, the Snakefile makes {!r:.200} otherwise, and that cannot be sent. "
+    "Declare the variables that it reads in `envvars`, and the files as inputs."
+)
 _PATH_BEGINS, _IN_A_PATH = r"(?<![\w./})*-])", r"""[^\s'"`;|&<>():,]"""
 
 
@@ -134,8 +138,8 @@ class _Submitter:
             for name, pickled in variables.items():
                 if isinstance(pickled, bytes):
                     mine[name] = self._loaded_once(mine.get(name), pickled)
-                elif name in mine:
-                    mine[name] = self._loaded(mine[name], pickled)
+                elif name in mine or isinstance(pickled, tuple):
+                    mine[name] = self._loaded(mine.get(name), pickled)
         resources = told["resources"]
         if job.threads != told["threads"]:  # what follows from them is worked out again, from those variables
             threads, job._resources = job.threads, None
@@ -205,13 +209,13 @@ class _Submitter:
             self._made[key] = own, self._loaded(own, pickled)
         return self._made[key][1]
 
-    def _loaded(self, own: Any, pickled: bytes | dict[Any, Any] | list[Any] | None) -> object:
+    def _loaded(self, own: Any, pickled: Any) -> object:
+        """`pickled` is the whole value, its parts by key or in a list, or which code it is and those."""
+        if isinstance(pickled, tuple):
+            return self._loaded(self._as_named(own, pickled[0]), pickled[1])
         if isinstance(pickled, list):
             if not isinstance(own, list | tuple) or len(own) != len(pickled):
-                raise ValueError(
-                    f"In its job, the Snakefile makes {own!r:.200} otherwise, and that cannot be sent. "
-                    "Declare the variables that it reads in `envvars`, and the files as inputs."
-                )
+                raise ValueError(_CANNOT_BE_SENT.format(own))
             items = list(map(self._loaded, own, pickled))
             if isinstance(own, list):
                 own[:] = items
@@ -231,6 +235,16 @@ class _Submitter:
             if pickle.dumps(own) == pickle.dumps(theirs):
                 return own
         return theirs
+
+    def _as_named(self, own: object, which: tuple[str, str, object]) -> object:
+        """The function or class that the submitter has in this place."""
+        if which_code(own, self._scope) == which:
+            return own
+        module, name, _ = which
+        for scope in (self._scope, getattr(sys.modules.get(module), "__dict__", {})):
+            if name in scope and which_code(scope[name], self._scope) == which:
+                return scope[name]
+        raise ValueError(_CANNOT_BE_SENT.format(name))
 
     def _settled(self, own: Any, theirs: Any) -> Any:
         """The submitter's value, but for paths outside the workflow, which each machine knows best itself."""
@@ -259,6 +273,18 @@ class _Submitter:
             if not is_homes and _is_a_place(ours[at]) and not self._has(parts[at]):
                 parts[at] = ours[at]
         return "".join(parts)
+
+
+def which_code(value: Any, scope: dict[str, Any]) -> tuple[str, str, object]:
+    """Its module and name, and for the Snakefile's functions their place, since lambdas have one name."""
+    if isinstance(value, partial):
+        return *which_code(value.func, scope)[:2], ("partial", which_code(value.func, scope)[2])
+    if not callable(value) or not hasattr(value, "__name__"):
+        return *which_code(type(value), scope)[:2], "instance"
+    place = None
+    if isinstance(value, FunctionType) and (value.__globals__ is scope or value.__name__ == "<lambda>"):
+        place = max((last or 0, end or 0) for _, last, _, end in value.__code__.co_positions())
+    return str(getattr(value, "__module__", None) or type(value).__module__), value.__name__, place
 
 
 def bound_values(code: Any) -> dict[tuple[str, Any], object]:

@@ -17,7 +17,7 @@ from pathlib import Path, PurePath
 from types import CodeType, FunctionType, MethodType, ModuleType, SimpleNamespace
 from typing import Any
 
-from snakemake_executor_plugin_tidepool.in_job import SNAKEFILE, bound_values, fixed_facts
+from snakemake_executor_plugin_tidepool.in_job import SNAKEFILE, bound_values, fixed_facts, which_code
 from snakemake_executor_plugin_tidepool.paths import is_in
 from tidepool.client import sets
 
@@ -93,6 +93,14 @@ def _whole_or_in_parts(value: Any, scope: dict[str, Any], seen: set[int], pickle
     """Of a class, or of what holds code, the job's own gets the parts that can travel."""
     if not callable(value) and (whole := pickled(value, scope)):
         return whole
+    parts = _in_parts(value, scope, seen, pickled)
+    is_code = inspect.isroutine(value) or isinstance(value, type | partial) or type(value).__name__ == "ufunc"
+    return (
+        (which_code(value, scope), parts) if is_code or _is_a_class_of_its_own(type(value), scope) else parts
+    )
+
+
+def _in_parts(value: Any, scope: dict[str, Any], seen: set[int], pickled: Pickling) -> object:
     is_own_code = isinstance(value, FunctionType) and (
         value.__globals__ is scope or _is_own(value.__globals__)
     )
@@ -102,7 +110,10 @@ def _whole_or_in_parts(value: Any, scope: dict[str, Any], seen: set[int], pickle
             key: _whole_or_in_parts(each, scope, seen | {id(value)}, pickled) for key, each in bound.items()
         }
         # A flag in a closure may say that a connection there is open.
-        is_whole = all(part is not None or inspect.isroutine(bound[key]) for key, part in sent.items())
+        is_whole = all(
+            inspect.isroutine(bound[key]) or (part[1] if type(part) is tuple else part) is not None
+            for key, part in sent.items()
+        )
         return {key: part for key, part in sent.items() if part and (is_whole or key[0] != "__closure__")}
     if isinstance(value, list | tuple) and id(value) not in seen:
         items = [_whole_or_in_parts(each, scope, seen | {id(value)}, pickled) for each in value]

@@ -336,3 +336,13 @@ def test_what_has_been_fetched_is_renewed_while_the_rest_arrives(ada, origin, mo
     monkeypatch.setattr("tidepool.client.renewal.RENEW_SECONDS", 0)
     origin.files = {"/pub/a": b"a", "/pub/b": lambda it: it.serve(b"b" if renewed.wait(30) else None)}
     assert ada.submit(TRUE, data=[f"{origin.url}/pub/{name}" for name in "ab"])
+
+
+def test_a_scripts_export_is_a_file_however_it_is_labelled_and_dated(ada, origin, content):
+    def export(handler):
+        began = handler.date_time_string()
+        time.sleep(1.1)
+        answer(handler, b"a,%f" % time.time(), Content_Type="text/html", Last_Modified=began)
+
+    origin.files = {"/pub/a.csv": redirect("get.php?id=3"), "/pub/get.php": export}
+    assert content(ada.upload_data(f"{origin.url}/pub/a.csv")).startswith(b"a,")

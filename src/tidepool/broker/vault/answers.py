@@ -12,6 +12,7 @@ from aiohttp import ClientResponse
 MAX_VALIDATOR_CHARACTERS = 200
 _RANGE = re.compile(r"bytes[ =](\d{1,20})-(\d{1,20})/(\d{1,20})")
 _MARKUP = re.compile(rb"(\xef\xbb\xbf)?\s*<(?!\?xml(?!.*<html))", re.DOTALL)
+_TAG = re.compile(rb"<(html|body|form)\b", re.IGNORECASE)
 _OF_PAGES = {"", ".html", ".htm", ".xhtml", ".shtml", ".php", ".asp", ".aspx", ".jsp", ".cgi"}
 
 
@@ -42,10 +43,10 @@ def runs_to_the_end(answer: ClientResponse, start: int) -> bool:
     return bool(span and (int(span[1]), int(span[2]) + 1) == (start, int(span[3])))
 
 
-def is_fresh(answer: ClientResponse) -> bool:
+def is_fresh(answer: ClientResponse, seconds: float = 1) -> bool:
     """Times are in seconds, and many an `ETag` is made of one, so a change within that second is hidden."""
     modified, now = (_time(answer, name) for name in ("Last-Modified", "Date"))
-    return modified is not None and abs((now or time.time()) - modified) < 1
+    return modified is not None and abs((now or time.time()) - modified) < seconds
 
 
 def seconds_to_wait(answer: ClientResponse) -> float:
@@ -60,10 +61,12 @@ def is_a_page(answer: ClientResponse) -> bool:
     return answer.content_type in ("text/html", "application/xhtml+xml") and not is_offered
 
 
-def stands_in(answer: ClientResponse, name: str, beginning: bytes) -> bool:
-    """Whether it is a web page, where `name` is of another kind of file."""
-    is_named_so = PurePosixPath(name).suffix.lower() in _OF_PAGES
-    return is_a_page(answer) and not is_named_so and bool(_MARKUP.match(beginning[:4096]))
+def is_markup(beginning: bytes) -> bool:
+    return bool(_MARKUP.match(beginning[:4096]) or _TAG.search(beginning[:4096].partition(b"\0")[0]))
+
+
+def may_name_a_page(name: str) -> bool:
+    return PurePosixPath(name).suffix.lower() in _OF_PAGES
 
 
 def _validator(answer: ClientResponse, name: str) -> str:

@@ -4,6 +4,7 @@ import asyncio
 import os
 import re
 import ssl
+import time
 from collections.abc import Awaitable, Callable
 from contextlib import AbstractAsyncContextManager, suppress
 from functools import cache
@@ -21,10 +22,11 @@ from tidepool.broker.vault.answers import (
     Version,
     is_a_page,
     is_fresh,
+    is_markup,
     is_partial,
+    may_name_a_page,
     runs_to_the_end,
     seconds_to_wait,
-    stands_in,
     version_of,
 )
 from tidepool.broker.vault.questions import Answer
@@ -112,6 +114,7 @@ class Download:
                 headers = {"Range": f"bytes={self.done}-", "If-Range": self.fetched.etag}
             elif known and known.fetched and known.fetched.etag:
                 headers = {"If-None-Match": known.fetched.etag}
+            began = time.monotonic()
             async with self._ask("GET", url, headers) as answer:
                 if answer.status in _REDIRECTS and "Location" in answer.headers:
                     url = self._redirected(url, answer.headers["Location"])
@@ -122,9 +125,13 @@ class Download:
                     self._is_outdated = True
                     return await self._try()
                 self._begin(answer, source, is_resumed="Range" in headers)
-                self._refuse_pages(answer, url)
+                waited = time.monotonic() - began
                 await self._take(answer, url, leave)
-            await (self._require_unchanged(answer, url) if self.done else self._refuse_folder(answer, url))
+            await (
+                self._require_unchanged(answer, url, waited)
+                if self.done
+                else self._refuse_folder(answer, url)
+            )
             return None
         raise self._failure(f"it redirects more than {MAX_REDIRECTS} times")
 
@@ -170,9 +177,9 @@ class Download:
             return True
         return await self._version_now(url) == (known.etag, known.modified, known.size)
 
-    async def _require_unchanged(self, answer: aiohttp.ClientResponse, url: Url) -> None:
+    async def _require_unchanged(self, answer: aiohttp.ClientResponse, url: Url, waited: float) -> None:
         """A file that is written over meanwhile arrives torn. Mirrors may differ in their times alone."""
-        if self._doubted and is_fresh(answer):  # it is made for each request, and dated so
+        if self._doubted and is_fresh(answer, waited + 1):  # it is made for each request, and dated so
             return
         if not self._version.modified or not (now := await self._version_now(url)) or not now.modified:
             return
@@ -184,6 +191,7 @@ class Download:
 
     async def _refuse_folder(self, answer: aiohttp.ClientResponse, url: Url) -> None:
         """Some S3 servers answer GET of a folder as of an empty file, and tell the truth only to HEAD."""
+        self._refuse_pages(answer, url, b"")
         status = 0
         with suppress(aiohttp.ClientError):
             async with self._ask("HEAD", url, {}) as head:
@@ -193,17 +201,20 @@ class Download:
         if status != 200 and answer.headers.get("ETag") == '""':
             raise self._failure("its server does not say whether it is an empty file or a folder")
 
-    def _refuse_pages(self, answer: aiohttp.ClientResponse, url: Url) -> None:
-        if not is_a_page(answer) or url.name == self.url.name:
+    def _refuse_pages(self, answer: aiohttp.ClientResponse, url: Url, beginning: bytes) -> None:
+        if not is_a_page(answer) or (beginning and not is_markup(beginning)):
             return
-        if unquote(url.path).endswith(
-            f"/{self.url.name}/"
-        ):  # a web server adds the slash, and lists the names
+        if unquote(url.path).endswith(f"/{self.url.name}/"):  # a web server adds the slash, and lists names
             raise self._failure(_IS_A_FOLDER)
-        raise self._failure(
-            f"it redirects to the web page {url!r}, as if to sign in. Use a public or a signed address, or "
-            "name that page if you want it"
-        )
+        if url.name != self.url.name:
+            raise self._failure(
+                f"it redirects to the web page {url!r}, as if to sign in. Use a public or a signed address, "
+                "or name that page if you want it"
+            )
+        if beginning and not may_name_a_page(url.name):
+            raise self._failure(
+                "its server sends a web page in its place, as if to sign in or to list a folder"
+            )
 
     def _begin(self, answer: aiohttp.ClientResponse, source: str, is_resumed: bool) -> None:
         """Pieces of two answers are joined only if all that they say shows them to be of one file."""
@@ -241,10 +252,8 @@ class Download:
         with self._file.open("ab") as writer:
             await in_thread(writer.truncate, self.done)
             while piece := await _piece_of(answer):
-                if not self.done and stands_in(answer, self.url.name, piece):
-                    raise self._failure(
-                        "its server sends a web page in its place, as if to sign in or to list a folder"
-                    )
+                if not self.done:
+                    self._refuse_pages(answer, url, piece)
                 if self.done - checked_at > RECHECK_BYTES:
                     leave, checked_at = await self._leave_for(url, self.fetched.source), self.done
                 if not self.total:
