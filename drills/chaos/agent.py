@@ -57,7 +57,7 @@ class Agent(Shell):
         for job, (note, unsent) in list(self.disk.notes.items()):
             if (job, note.proposal.checkpoint) in self.disk.written:
                 world.note("a parked job was found")
-                self.tell(events.Parked(job, note.parked))
+                self.tell(events.Parked(job, note.parked, ahead=note.ahead))
                 if unsent:
                     self.process.spawn(self._hand_in, job, note, unsent)
             else:
@@ -149,7 +149,9 @@ class Agent(Shell):
                     del self.disk.notes[effect.job]
             case effects.PersistCopy():
                 if effect.parked and (proposal := effect.parked.proposal):
-                    self.disk.notes[effect.job] = Note(proposal, proposal.output, effect.parked.follows), ()
+                    ahead = self.core.ahead_of(effect.job)
+                    note = Note(proposal, proposal.output, effect.parked.follows, ahead)
+                    self.disk.notes[effect.job] = note, ()
                 self.process.spawn(self._persist, (effect.job, effect.checkpoint))
             case effects.HandIn():
                 self.process.spawn(self._hand_in_carried, (effect.job, effect.checkpoint))

@@ -319,7 +319,8 @@ class Worker:
             use=ResourceUse(run.memory) if run.memory else None,
         )
         if order.parks:
-            return await self._park(order, Note(proposal, self._uploaded, order.follows), state, unsent)
+            note = Note(proposal, self._uploaded, order.follows, agent.core.ahead_of(order.job))
+            return await self._park(order, note, state, unsent)
         agent.process.spawn(self._seal, proposal, state)  # which a removal does not interrupt
         return None
 

@@ -28,7 +28,7 @@ from tidepool.host.lending import owner
 from tidepool.host.parking import Note, Parking
 from tidepool.host.servers.vault import VaultClient
 from tidepool.model.errors import Code
-from tidepool.model.host_messages import ANY_RATE, Holding, SetResultRate
+from tidepool.model.host_messages import ANY_RATE, Ahead, Holding, SetResultRate
 from tidepool.model.job import Head, Output, Proposal, SaveCost, SegmentReceipt, Stream, chain
 
 pytestmark = pytest.mark.timeout(60)
@@ -90,7 +90,7 @@ async def test_carried_output_leaves_the_jobs_disk(tmp_path):
     assert spool.carried and spool.path(Stream.STDOUT).stat().st_blocks * 512 < 1 << 20
 
 
-def park(tmp_path, carried, rest, number=1, place=None):
+def park(tmp_path, carried, rest, number=1, place=None, ahead=None):
     store = place._store if place else new_store(tmp_path / "copies")
     (folder := tmp_path / f"work{number}" / "state").mkdir(parents=True)
     spool = Spool("7", folder.parent, Output(), Vault())
@@ -100,7 +100,7 @@ def park(tmp_path, carried, rest, number=1, place=None):
     covered = extra.encode(unsent.after, None, spool.carried)
     source, sealed = tracker_of(store, folder).capture(None).seal(1, number, covered)
     proposal = Proposal(sealed.checkpoint, unsent.after, (), 1, 1, 0.0, 0.0, carries_output=bool(carried))
-    place = place or Parking(tmp_path, store)
+    place = place or Parking(tmp_path, store, lambda job: ahead)
     place.park("7", source, Note(proposal, unsent.before, None), spool, unsent)
     return place
 
@@ -134,6 +134,11 @@ async def test_nor_does_one_give_up_a_parked_jobs_output(tmp_path, monkeypatch):
     monkeypatch.setattr(parking.log, "warning", lambda *_: (tmp_path / "away").rename(path))
     path.rename(tmp_path / "away")
     assert isinstance(await place.hand_in("7", place.recall()["7"], Vault(), Uploads()), events.Parked)
+
+
+def test_a_note_keeps_the_line_that_the_ledger_has_yet_to_hear_of(tmp_path):
+    ahead = Ahead(bytes(range(256)), "seal")
+    assert park(tmp_path, b"", b"", ahead=ahead).recall()["7"].ahead == ahead
 
 
 def test_forgetting_an_earlier_capture_leaves_the_note_of_a_later_one(tmp_path):

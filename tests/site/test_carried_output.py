@@ -3,6 +3,7 @@
 from drills.chaos.layout import grid
 from tests.site.test_site_alone import cut_off, on_north
 from tests.site.test_site_drafts import record
+from tests.site.test_site_reboots import reboot
 from tidepool.host.core.events import PassedLimit
 from tidepool.model.job import Cause, Outcome
 
@@ -30,3 +31,22 @@ def test_a_lost_jobs_draft_is_saved_with_its_output_though_no_host_can_run_it():
     pool.heal()
     pool.until(lambda: len(pool.oracle.output(record(pool, job))) >= len(run.lines) - 6, 100)
     assert [len(pool.starts(each)) for each in (job, *others)] == [1] * 4
+
+
+def test_a_trial_that_only_its_campus_knew_of_outlasts_a_reboot_of_that_whole_campus():
+    pool, job = on_north(grid("north", 4, 2), imitates_snapshots=True)
+    cut_off(pool)
+    pool.run(60)
+    (lost := pool.starts(job)[-1].machine).power_off()
+    pool.run(300)
+    trial = pool.starts(job)[1]
+    for machine in pool.machines.values():
+        if machine is not lost:
+            reboot(pool, machine, 60.0)
+    pool.run(30)
+    (controller := pool.controllers["north-site"]).process.kill()
+    controller.start()
+    pool.run(60)
+    pool.heal()
+    pool.until(lambda: record(pool, job).epoch > trial.epoch, 400)
+    assert pool.oracle.output(record(pool, job))[: len(trial.lines)] == trial.lines

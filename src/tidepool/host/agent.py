@@ -101,7 +101,7 @@ class Agent:
         self.adapter = StoreAdapter(store, self.spawn, self.tell, core.has_any_of, mishaps)
         self.adapter.before_drop = self._note_saves
         self._mishaps = mishaps
-        self._parking = Parking(work.parent, store)
+        self._parking = Parking(work.parent, store, core.ahead_of)
         self._core = core
         self._clock = WakingClock()
         self._memory = memory
@@ -267,7 +267,7 @@ class Agent:
     async def recall_parked(self) -> None:
         """Before its first greeting, or an older checkpoint might be restored."""
         for job, note in (await in_thread(self._parking.recall)).items():
-            self.tell(events.Parked(job, note.parked))
+            self.tell(events.Parked(job, note.parked, ahead=note.ahead))
             if note.parked.proposal is None:
                 self._handing_in[job] = self.spawn(self._hand_in(job, note))
 

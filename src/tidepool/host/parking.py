@@ -9,7 +9,7 @@ import asyncio
 import logging
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from functools import partial
 from pathlib import Path
 
@@ -29,7 +29,7 @@ from tidepool.host.servers.memory import REREAD_SECONDS
 from tidepool.host.servers.retry import with_retries
 from tidepool.host.servers.vault import VaultClient
 from tidepool.model.errors import Code, TidepoolError
-from tidepool.model.host_messages import Parked
+from tidepool.model.host_messages import Ahead, Parked
 from tidepool.model.ids import JobId
 from tidepool.model.job import Checkpoint, Output, Proposal, Stream
 from tidepool.node.checked_file import decode_checked, write_checked
@@ -44,6 +44,7 @@ class Note(Struct, frozen=True):
     proposal: Proposal  # with receipts only as far as `uploaded`
     uploaded: Output
     follows: Checkpoint | None
+    ahead: Ahead | None = None  # after a reboot of all, nothing else may know of the trial that it is from
 
     @property
     def parked(self) -> Parked:
@@ -57,7 +58,8 @@ def parked_jobs(data: Path) -> set[JobId]:
 
 
 class Parking:
-    def __init__(self, data: Path, store: CopyStore) -> None:
+    def __init__(self, data: Path, store: CopyStore, ahead_of: Callable[[JobId], Ahead | None]) -> None:
+        self._ahead_of = ahead_of
         self._folder = data / _FOLDER
         self._store = store
         self._noted: dict[JobId, Checkpoint] = {}
@@ -102,7 +104,7 @@ class Parking:
         durable.make_directory(folder)
         for stream, pieces in output.items():
             durable.write_file(folder / stream, pieces)
-        write_checked(folder / _NOTE, note)
+        write_checked(folder / _NOTE, replace(note, ahead=self._ahead_of(job)))
 
     async def hand_in(
         self, job: JobId, note: Note, vault: VaultClient, uploads: Uploads

@@ -175,6 +175,7 @@ class Parked(Struct, frozen=True):
     job: JobId
     parked: host_messages.Parked
     copy: Copy | None = None  # if it is new
+    ahead: host_messages.Ahead | None = None  # that the agent's earlier run had
 
 
 class Unparked(Struct, frozen=True):

@@ -104,6 +104,10 @@ class Share:
             self.copies.free_memory(line)
         self.must_report |= self.lost_save is not None
 
+    def recall_line(self, ahead: Ahead) -> None:
+        """From an earlier run of the agent, before any news."""
+        self.ahead, self._line = ahead, ahead.record
+
     def give_up_surplus(self, record: JobRecord, seen: int) -> None:
         saved = record.checkpoint
         instance = self.instance
