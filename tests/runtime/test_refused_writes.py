@@ -102,3 +102,44 @@ async def test_what_a_file_has_or_the_job_has_freed_does_not_count_twice(start):
     again = "touch big; fallocate -n -l 70MiB big; fallocate -n -l 70MiB big; fallocate -l 80MiB big; rm big"
     job = await start(f"set -e; for i in 1 2 3; do {again}; done", disk=100 * MIB)
     assert await job.finish() == Outcome(Cause.EXITED, 0)
+
+
+@pytest.mark.parametrize("prelude, flag", [("truncate -s 1G big", ""), ("touch big", "-n")])
+async def test_nor_do_blocks_elsewhere_in_the_file_excuse_a_call(start, prelude, flag):
+    pieces = f"for at in 0 1 2 3 4 5; do fallocate {flag} -o ${{at}}00MiB -l 90MiB big; done"
+    job = await start(f"{prelude}; {pieces}", disk=100 * MIB)
+    assert (await job.finish()).cause is Cause.DISK_LIMIT
+    assert (job.work / "big").stat().st_blocks * 512 < 100 * MIB
+
+
+@pytest.fixture
+def xfs(mount, tmp_path):
+    subprocess.run(["truncate", "-s", "1G", image := tmp_path / "image"], check=True)
+    if subprocess.run(["sh", "-c", 'PATH=$PATH:/usr/sbin mkfs.xfs -q "$0"', image]).returncode:
+        pytest.skip("needs mkfs.xfs")
+    folder = mount(tmp_path / "xfs", "-o", "loop", image)
+    for name in "ab":
+        (folder / name).mkdir()
+    return folder
+
+
+async def test_nor_does_what_xfs_has_added_unasked(start, xfs):
+    grow = "exec 3>log; head -c 35MiB /dev/zero >&3; stat -c %b log"
+    job = await start(f"{grow}; fallocate -l 70MiB big", work=xfs / "a", disk=110 * MIB)
+    assert await job.finish() == Outcome(Cause.EXITED, 0)
+    assert int(job.stdout) * 512 > 40 * MIB
+
+
+async def test_a_job_that_takes_a_neighbours_room_in_small_steps_goes_first(start, xfs):
+    disk = host_disk.HostDisk(xfs)
+    his = await start(f"{WAIT}; echo done", work=xfs / "a", disk=500 * MIB)
+    hers = await start(
+        f"for i in $(seq 12); do fallocate -l 50MiB $i; done; {WAIT}", work=xfs / "b", disk=MIB
+    )
+    hers.launch.is_spared = lambda _: True
+    for job in his, hers:
+        await job.reach_safe_point()
+    for job in hers, his:
+        job.sandbox = disk.guard(job.sandbox, job.launch)
+    assert await his.finish() == Outcome(Cause.EXITED, 0)
+    assert (await hers.finish()).cause is Cause.DISK_LIMIT

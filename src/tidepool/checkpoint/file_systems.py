@@ -78,9 +78,10 @@ def bytes_past_end(descriptor: int) -> int:
     return sum(max(start + length - max(start, end), 0) for start, _, length in extents)
 
 
-def bytes_in_extents(descriptor: int) -> int:
-    """Within the file's size."""
-    end, reached, total = os.fstat(descriptor).st_size, 0, 0
+def bytes_in_extents(descriptor: int, within: range | None = None) -> int:
+    """By default, within the file's size."""
+    within = within or range(os.fstat(descriptor).st_size)
+    end, reached, total = within.stop, within.start, 0
     while reached < end:
         request = _REQUEST.pack(reached, end - reached, 0, 0, _MOST_EXTENTS)
         fcntl.ioctl(

@@ -2,6 +2,7 @@
 
 import asyncio
 from contextlib import suppress
+from dataclasses import replace
 from pathlib import Path
 
 from tidepool.drivers.interface import Launch
@@ -9,6 +10,7 @@ from tidepool.drivers.sandbox import bubblewrap
 from tidepool.drivers.sandbox.guards import usage
 from tidepool.drivers.sandbox.guards.host_disk import NO_ROOM
 from tidepool.drivers.sandbox.init.allocations import ALLOWED
+from tidepool.model.growth import sized
 from tidepool.model.job import Outcome
 
 
@@ -20,11 +22,10 @@ class Allowances:
 
     async def answer(self, question: str) -> Outcome | None:
         """Lets the call go on, or says how the job must end. It may need more than the job has been given."""
-        launch, (number, length, more) = self._launch, map(int, question.split())
-        used = max(self._used, launch.disk_used.bytes)
+        launch, (number, inode, offset, length) = self._launch, map(int, question.split())
+        used, more = max(self._used, launch.disk_used.bytes), length
         if used + more > launch.limits.disk:
-            await asyncio.to_thread(usage.check_disk, bubblewrap.program(), launch, launch.use.pids())
-            used = launch.disk_used.bytes
+            used, more = await asyncio.to_thread(self._measure, inode, range(offset, offset + length))
         self._used = max(used + more, length)
         if self._used > launch.limits.disk:
             excess = usage.over_disk_limit(self._used, launch.limits.disk)
@@ -37,6 +38,12 @@ class Allowances:
         except OSError:
             return NO_ROOM
         return None
+
+    def _measure(self, inode: int, part: range) -> tuple[int, int]:
+        """What the job has, less all that XFS gave it unasked, and what the call would add."""
+        launch, pids = self._launch, self._launch.use.pids()
+        usage.check_disk(bubblewrap.program(), replace(launch, limits=sized(launch.limits, "disk", 0)), pids)
+        return launch.disk_used.bytes, len(part) - usage.bytes_within(pids, inode, part)
 
     def _may_pass_limit(self, used: int, length: int, more: int) -> bool:
         """Once, as writes may, so that it can be saved first. It takes no room that another job was given."""

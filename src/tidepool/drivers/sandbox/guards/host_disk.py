@@ -8,7 +8,8 @@ No kernel tells an ordinary user that another process was refused a write, so tw
 Only `fallocate` outruns the thread. A job's own is checked first (`init/allocations.py`). Anyone else's
 shows in a count: XFS keeps one, and `brief_fills.py` has one kept for ext4 and btrfs.
 
-A job that ran while either did not hold is lost, and nothing that it did since is saved (rule 12).
+A job that ran while either did not hold is lost, and nothing that it did since is saved (rule 12). It may
+go on if only a neighbour's excess has taken its room, and the disk was never full. That neighbour goes.
 So is one whose file system has failed a write since its directory was empty, or takes no more (rule 20).
 """
 
@@ -19,6 +20,7 @@ import time
 from math import ceil, inf
 from pathlib import Path
 
+from tidepool.checkpoint.file_systems import is_in_memory
 from tidepool.drivers.interface import Launch, OutputPositions, SafePoint, Sandbox
 from tidepool.drivers.sandbox.guards import usage
 from tidepool.drivers.sandbox.guards.brief_fills import Freed
@@ -71,6 +73,7 @@ class HostDisk:
         self._failed_writes = FailedWrites(folder)
         self._marks: dict[Path, int] = {}  # their count when each directory was empty
         self._marking = threading.Lock()
+        self._owed: dict[Path, int] = {}  # by the directories of jobs that must go for what they have taken
 
     def begin(self, directory: Path) -> None:
         """Call it before anything is written there. It blocks."""
@@ -127,12 +130,12 @@ class HostDisk:
             return None
         used = max(usage.disk_used(launch), launch.disk_used.bytes)  # which has deleted files too
         launch.disk_used.bytes = used
-        if used > launch.limits.disk + launch.spec.extra_disk:
+        if _is_far_over(launch, used):
             return usage.over_disk_limit(used, launch.limits.disk)
         free = max(free, self._sample().free)  # the job may have freed some before it was measured
         if guarded.saw_full_disk:
             detail = FULL
-        elif free < self._headroom(launch, used):
+        elif (short := self._headroom(launch, used) - free) > 0 and short > self._take_back_excesses():
             detail = f"the host's disk has only {format_size(free)} free, too little for the job's `disk`"
         else:
             return None
@@ -144,6 +147,22 @@ class HostDisk:
             self._overcommit_at = now + self._overcommit_pause
             self._overcommit_pause *= 2
 
+    def _take_back_excesses(self) -> int:
+        """A job that has taken its neighbours' room goes before they do. Returns what will so be freed."""
+        owed = {directory: used for directory, used in self._owed.items() if directory.exists()}
+        for each in self._guarded:
+            launch = each.launch
+            owed.pop(launch.directory, None)
+            if bool(launch.memory_room) == is_in_memory(self._folder) and _is_far_over(
+                launch, used := usage.disk_used(launch)
+            ):
+                owed[launch.directory] = used
+        self._owed = owed
+        for each in self._guarded:
+            if each.launch.directory in owed:
+                each.alert()
+        return sum(owed.values())
+
     def _spare_beside(self, guarded: "GuardedSandbox") -> int:
         others = (each.launch for each in self._guarded if each is not guarded)
         promised = sum(max(self._headroom(each, each.disk_used.bytes), 0) for each in others)
@@ -151,7 +170,11 @@ class HostDisk:
 
     def _is_in_doubt(self, guarded: "GuardedSandbox", free: int) -> bool:
         launch = guarded.launch
-        return guarded.saw_full_disk or free < self._headroom(launch, launch.disk_used.bytes)
+        return (
+            guarded.saw_full_disk
+            or launch.directory in self._owed
+            or free < self._headroom(launch, launch.disk_used.bytes)
+        )
 
     def _is_overcommitted(self, launch: Launch) -> bool:
         return self._overcommitted_slots > 0 and launch.limits.disk == DEFAULT_DISK
@@ -217,6 +240,10 @@ class HostDisk:
                 each.saw_full_disk = True
         self._freed_before, self._freed = before, freed  # only now, as another thread may be looking too
         return now
+
+
+def _is_far_over(launch: Launch, used: int) -> bool:
+    return used > launch.limits.disk + launch.spec.extra_disk
 
 
 def _bytes_on_disk(launch: Launch) -> int:

@@ -5,7 +5,7 @@ import re
 import stat
 import subprocess
 from collections.abc import Iterable, Iterator
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import replace
 from functools import cache
 from itertools import islice
@@ -133,6 +133,18 @@ def disk_used(launch: Launch) -> int:
     return _bytes_of(launch, _list(bubblewrap.program(), _roots(launch))[0])
 
 
+def bytes_within(pids: list[int], inode: int, part: range) -> int:
+    """That a file which one of them has open has in that part, or at most if its file system does not say."""
+    for pid in pids:
+        with suppress(OSError):
+            for status, path in _open_files(pid):
+                if status.st_ino == inode and stat.S_ISREG(status.st_mode):
+                    with suppress(OSError), _opened(path, inode) as file:
+                        return file_systems.bytes_in_extents(file, part)
+                    return min(512 * status.st_blocks, len(part))
+    return 0
+
+
 def over_disk_limit(used: int, limit: int) -> Outcome:
     detail = f"used {used // MIB} MB of disk, over its limit of {limit // MIB} MB"
     return Outcome(Cause.DISK_LIMIT, detail=detail, used=used)
@@ -239,15 +251,22 @@ def _bytes_of(launch: Launch, entries: list[Entry]) -> int:
 
 def _preallocated(inode: int, blocks: int, path: str) -> int:
     """No more is excused than the file system could have added unasked."""
-    with suppress(OSError), ExitStack() as stack:
-        stack.callback(os.close, handle := os.open(path, os.O_PATH))  # the job may have put anything there
-        if stat.S_ISREG((status := os.fstat(handle)).st_mode) and status.st_ino == inode:
-            stack.callback(os.close, file := os.open(f"/proc/self/fd/{handle}", os.O_RDONLY | os.O_NONBLOCK))
-            past_end = file_systems.bytes_past_end(file)
-            # Blocks that it shares with a copy, and has written over, count twice until they are on the disk.
-            own = max(min(512 * status.st_blocks - past_end, file_systems.bytes_in_extents(file)), 0)
-            return min(max(512 * blocks - own, 0), 3 * own)  # by `blocks`, as it may have been closed since
+    with suppress(OSError), _opened(path, inode) as file:
+        past_end = file_systems.bytes_past_end(file)
+        # Blocks that it shares with a copy, and has written over, count twice until they are on the disk.
+        own = max(min(512 * os.fstat(file).st_blocks - past_end, file_systems.bytes_in_extents(file)), 0)
+        return min(max(512 * blocks - own, 0), 3 * own)  # by `blocks`, as it may have been closed since
     return 0
+
+
+@contextmanager
+def _opened(path: str, inode: int) -> Iterator[int]:
+    with ExitStack() as stack:
+        stack.callback(os.close, handle := os.open(path, os.O_PATH))  # the job may have put anything there
+        if not stat.S_ISREG((status := os.fstat(handle)).st_mode) or status.st_ino != inode:
+            raise FileNotFoundError(path)
+        stack.callback(os.close, file := os.open(f"/proc/self/fd/{handle}", os.O_RDONLY | os.O_NONBLOCK))
+        yield file
 
 
 def _deleted_but_open(pids: list[int]) -> Iterator[Entry]:

@@ -54,15 +54,14 @@ class Allocations:
             space, file = os.statvfs(path), os.stat(path)
         except OSError:  # the kernel will give the job the error that it deserves
             return
-        if not space.f_blocks or length >= 1 << 63:  # a `memfd`, or a negative length
+        if not space.f_blocks or length + arguments[2] >= 1 << 63:  # a `memfd`, or a negative number
             return
         has = min(file.st_blocks * 512, max(file.st_size - arguments[2], 0))  # at most, of that range
-        past_end = max(file.st_blocks * 512 - file.st_size, 0)
-        self._require_allowed(length, max(length - has - past_end, 0))
+        self._require_allowed(file, arguments[2], length)
         if length - has > space.f_bavail * space.f_frsize - LARGE_BYTES:
             self._end("no_room")
 
-    def _require_allowed(self, length: int, more: int) -> None:
+    def _require_allowed(self, file: os.stat_result, offset: int, length: int) -> None:
         if length > self._limit:
             self._end("too_much")
 
@@ -74,8 +73,8 @@ class AskedAllocations(Allocations):
         super().__init__(0, end)
         self._report = report
 
-    def _require_allowed(self, length: int, more: int) -> None:
+    def _require_allowed(self, file: os.stat_result, offset: int, length: int) -> None:
         number, seconds = time.time_ns(), 0.0002
-        self._report(f"allocating {number} {length} {more}")
+        self._report(f"allocating {number} {file.st_ino} {offset} {length}")
         while not os.path.exists(f"{ALLOWED}{number}"):
             time.sleep(seconds := min(1.5 * seconds, 0.05))
