@@ -403,7 +403,7 @@ class JobRecord(Struct, frozen=True, omit_defaults=True):
     # A later capture than `draft`, that no peer has. It has used up its number, and can still be saved.
     skipped: Checkpoint | None = None
     started_at: float | None = None  # when `runner` became that. Wall clock.
-    is_cut_off: bool = False  # its runner was lost with its whole campus, and so may well be at work
+    is_cut_off: bool = False  # its runner was lost with its campus or its controller, and may be at work
 
     @property
     def stopped_at(self) -> float | None:

@@ -126,14 +126,12 @@ class CampusState:
         self.change(job, Note(shown, reason, False, code, lost_seconds, is_cut_off))
 
     def is_cut_off(self, job: Job) -> bool:
-        """Whether its runner is silent with all its campus, or like most of that has never been heard."""
+        """Whether its runner is silent with all its campus, or has never been heard by this controller."""
         host = self.fleet.hosts[job.recorded.runner.host] if job.recorded.runner else None
         if host is None or host.in_touch or host.is_known_gone:
             return False
         is_gathering = job.record.is_cut_off and self.detector.awaits_stragglers(host.since)
-        in_touch = sum(lab.in_touch for lab in self.fleet.home_labs)
-        is_unmet = not host.run and 2 * in_touch < sum(len(lab.hosts) for lab in self.fleet.home_labs)
-        return is_gathering or is_unmet or not in_touch
+        return is_gathering or not host.run or not any(lab.in_touch for lab in self.fleet.home_labs)
 
     # Slots
 

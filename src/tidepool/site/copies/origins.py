@@ -70,7 +70,8 @@ def _weighed(state: CampusState, keeper: Keeper, job: Job, capture: Capture, los
     if is_walled_in(state, job) or not (job.save.capture or job.run.candidate):
         least_wait = 0.0  # nothing is on its way
     patience = max(work, least_wait, state.tuning.recheck_seconds)
-    has_arrived = any(job.is_prepared_on(h) or h in job.save.holders for h in state.holders(job, checkpoint))
+    wanted = job.save.holders if job.save.capture else []
+    has_arrived = any(job.is_prepared_on(host) or host in wanted for host in state.holders(job, checkpoint))
     if has_arrived or keeper.seconds_left(job, checkpoint) < allowed:  # the time so far is spent either way
         seconds, patience = 0.0, patience + allowed
     is_slow = seconds > allowed or state.clock.reached(job.save.held_back.reaches(patience))

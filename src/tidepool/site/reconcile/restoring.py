@@ -107,7 +107,8 @@ class Restoring:
         holders = self._state.holders(job, saved) if saved else []
         if (saved and not holders) or not self._may_start(job):
             return False
-        is_in_the_way = job.instance_on(lost) is not None and job.has_slot_on(lost)
+        stays_for_it = lost.in_touch and lost.is_leaving and job.could_run_on(lost)  # and would soon be back
+        is_in_the_way = stays_for_it or (job.instance_on(lost) is not None and job.has_slot_on(lost))
         return is_in_the_way or self._candidates.has_host(job, holders, self._queue.patience(job))
 
     def move(self, job: Job, runner: Host, move: Move) -> bool:

@@ -2,9 +2,9 @@
 
 from tidepool.model.growth import grown_to
 from tidepool.model.host_messages import Ask, InstanceReport, Phase
-from tidepool.model.job import Cause, Ending, JobState, Placement
+from tidepool.model.job import Cause, Ending, JobState, Outcome, Placement
 from tidepool.model.platforms import ANYWHERE, Platform
-from tidepool.model.reasons import Reason
+from tidepool.model.reasons import HostReason, Reason
 from tidepool.model.site_messages import End, Grow
 from tidepool.site.copies.keeper import Keeper
 from tidepool.site.copies.origins import left_behind
@@ -134,6 +134,9 @@ class Running:
             return
         if instance and ending and (ending.output or not self._goes_untold(job, runner, instance, ending)):
             self._end(job, placement, runner, instance, ending)
+        elif _stays_in_vain(job, runner, instance):
+            outcome = Outcome(Cause.LOST, detail=HostReason.SHUTTING_DOWN.words)
+            state.change(job, End(placement.epoch, Ending(outcome), 0.0))
         elif not (verdict is not Verdict.UNKNOWN and requests.answer(state, job)):
             self._replace(job, runner)
 
@@ -296,6 +299,12 @@ class Running:
         if saved and not state.holders(job, saved):
             return state.detector.is_cut_off()
         return not job.run.may_try(state.is_alone) and self._restoring.outwaits_cut(job, runner.since)
+
+
+def _stays_in_vain(job: Job, runner: Host, instance: InstanceReport | None) -> bool:
+    """A leaving host stays for a capture, though that has been given up, until the epoch is closed."""
+    is_gone = runner.in_touch and instance is None and not parked_on(job, runner)
+    return is_gone and runner.is_leaving and bool(job.save.forgone) and not job.changing
 
 
 def _platform_of_next_save(job: Job, placement: Placement, runner: Host) -> Platform | None:
