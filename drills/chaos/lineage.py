@@ -43,44 +43,18 @@ class Lineage:
                 if new.rerun_of:
                     reruns.append(number)
         for number in sorted(reruns, key=int):
-            earlier = self._stands_for(number)
             for job in self._jobs[number]:
-                for run in {earlier + job.removeprefix(number), *self._taken_from(job)}:
+                for run in self._earlier_runs(job):
                     self._reruns.setdefault(run, []).append(job)
 
-    def _taken_from(self, job: JobId) -> list[JobId]:
-        """The run of that task that came last, if the new one has taken its inputs or its checkpoint."""
+    def _earlier_runs(self, job: JobId) -> set[JobId]:
+        """Of that task. The new one stands for each of them that fails."""
         number = submission_of(job)
-        task, was_removed = job.removeprefix(number), self._world.ledger.reread().storage.was_removed
-        named = first = submission_of(self._submissions[number].rerun_of or "")
-        while earlier := self._submissions[first].rerun_of:
-            first = submission_of(earlier)
-        runs = [submission_of(run) for start in (first, named) for run in self.runs_of(start + task)]
-        if self._has_resumed(number):
-            runs = list(filter(self._has_resumed, map(submission_of, self.runs_of(named + task))))
-        runs = [run for run in runs if int(run) < int(number) and not was_removed(run + task)]
-        return [max(runs, key=int) + task] if runs else []
-
-    def _has_resumed(self, number: JobId) -> bool:
-        return bool(self._submissions[number].origins) or self._submissions[number].resumes_nothing
-
-    def _stands_for(self, number: JobId) -> JobId:
-        """The run that was named, or the rerun of that in which all of these jobs last ran."""
-        new = self._submissions[number]
-        first = asked = submission_of(new.rerun_of or "")
-        if self._has_resumed(number):
-            return asked
-        while earlier := self._submissions[first].rerun_of:
-            first = submission_of(earlier)
-        was_removed = self._world.ledger.reread().storage.was_removed
-        latest = set()
-        for task in (job.removeprefix(number) for job in self._jobs[number]):
-            below = set(self.runs_of(asked + task))
-            runs = (run for run in below.union(self.runs_of(first + task)) if not was_removed(run))
-            last = max(map(submission_of, runs), key=int, default=asked)
-            latest.add(last if last + task in below else asked)
-        stands_for = latest.pop()
-        return asked if latest or int(stands_for) >= int(number) else stands_for
+        task, run, found = job.removeprefix(number), number, set[JobId]()
+        while earlier := self._submissions[run].rerun_of:
+            run = submission_of(earlier)
+            found.update(self.runs_of(run + task))
+        return {each for each in found if int(submission_of(each)) < int(number)}
 
     def spec_of(self, job: JobId) -> JobSpec:
         return self._submissions[submission_of(job)].spec_of(task_of(job))
@@ -101,8 +75,7 @@ class Lineage:
 
     def runs_of(self, job: JobId) -> Iterator[JobId]:
         yield job
-        for rerun in self._reruns.get(job, ()):
-            yield from self.runs_of(rerun)
+        yield from self._reruns.get(job, ())
 
     def awaited_by(self, child: JobId) -> list[JobId]:
         """Its owner lets it go on without one of an array's jobs by removing that."""

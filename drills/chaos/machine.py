@@ -100,15 +100,12 @@ class Machine(Hardware):
     def outgrow_a_job(self) -> None:
         """It passes its `memory` by so little that it can still be captured."""
         agent = self.agent
-        for run in (
-            [each.run for each in agent.workers.values() if each.run.is_executing][:1] if agent else ()
-        ):
+        runs = (each.run for each in agent.workers.values()) if agent else ()
+        if agent and (run := next((each for each in runs if each.is_executing), None)):
             self._world.note("fault: a job passes its memory", run.job)
             run.mishap = "it passed its limit"
-            assert agent is not None
-            agent.process.run(
-                agent.tell, events.PassedLimit(run.job, run.ticket, Outcome(Cause.MEMORY_LIMIT))
-            )
+            passed = Outcome(Cause.MEMORY_LIMIT, used=self._world.oracle.records[run.job].needs.memory + 1)
+            agent.process.run(agent.tell, events.PassedLimit(run.job, run.ticket, passed))
 
     def become(self, desktop: Desktop) -> None:
         self.former_desktops.append(self.desktop)

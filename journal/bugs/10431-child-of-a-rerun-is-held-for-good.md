@@ -6,7 +6,7 @@ State: fixed.
 
 **Cause.** A rerun was listed in one submission only, though its jobs can come from several. A parent looks only at the reruns that are listed below it.
 
-**Fix.** It is listed in every run that it takes a job from. A parent therefore counts only the tasks that it shares with a rerun.
+**Fix.** It is listed in the last run of each of its jobs, [however it is made](11125-child-is-held-after-a-resume.md). A parent therefore counts only the tasks that it shares with a rerun.
 
 The other way was for a parent to search all the runs that share its first. That needs no more writes, but the path between two runs would break when the first is removed.
 

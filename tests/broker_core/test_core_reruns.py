@@ -19,9 +19,9 @@ def pool():
     return pool
 
 
-def save_and_stop(pool, job, files):
+def save_and_stop(pool, job, files, seconds=5.0):
     start(pool, job)
-    assert not pool.save(job, written=0)
+    assert not pool.save(job, written=0, ran_seconds=seconds)
     pool.core.control.cancel("ada", job)
     export(pool, job, files)
 
@@ -73,3 +73,31 @@ def test_a_run_that_started_over_does_not_stand_for_the_checkpoint_that_was_name
     save_and_stop(pool, job, FILES)
     save_and_stop(pool, rerun(pool, job), LATER)
     assert resumed_from(pool, job) == {0: Origin(FILES, 1)}
+
+
+def test_nor_does_one_that_resumed_that_run_which_has_since_been_removed(pool):
+    job = pool.submit()
+    save_and_stop(pool, job, FILES)
+    save_and_stop(pool, afresh := rerun(pool, job), LATER)
+    save_and_stop(pool, pool.core.admission.rerun("ada", afresh, RESUME).id, Bundle("e" * 64, 1000))
+    pool.core.control.remove("ada", afresh)
+    assert resumed_from(pool, job) == {0: Origin(FILES, 1)}
+
+
+def test_of_two_runs_from_one_checkpoint_the_one_that_got_further_is_resumed(pool):
+    job = pool.submit()
+    save_and_stop(pool, job, FILES)
+    first, second = (pool.core.admission.rerun("ada", job, RESUME).id for _ in range(2))
+    save_and_stop(pool, first, LATER, seconds=500.0)
+    save_and_stop(pool, second, Bundle("e" * 64, 1000))
+    assert resumed_from(pool, job) == {0: Origin(LATER, 1)}
+
+
+def test_a_child_of_a_rerun_goes_on_when_the_first_run_is_resumed_instead(pool):
+    job = pool.submit()
+    save_and_stop(pool, job, FILES)
+    child = pool.submit(after=(again := rerun(pool, job),))
+    pool.core.control.cancel("ada", again)
+    assert code_of(pool, child) == "dependency_failed"
+    finish(pool, pool.core.admission.rerun("ada", job, RESUME).id)
+    start(pool, child)

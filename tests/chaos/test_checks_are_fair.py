@@ -90,9 +90,11 @@ def test_a_capture_out_of_turn_is_not_made_twice():
     pool = Pool()
     [run] = pool.starts(pool.saved_job())
     number = pool.oracle._answered[run.job, run.epoch] + 2
-    pool.oracle.capturing(run, run.epoch, number, is_last=True)
+    pool.oracle.capturing(run, run.epoch, number, "leaving")
     with pytest.raises(Broken, match="two saves in flight"):
-        pool.oracle.capturing(run, run.epoch, number, is_last=True)
+        pool.oracle.capturing(run, run.epoch, number, "leaving")
+    with pytest.raises(Broken, match="two saves in flight"):
+        pool.oracle.capturing(run, run.epoch, number + 1, "time limit")
 
 
 def resumed(pool, job):

@@ -169,13 +169,13 @@ class Admission:
                 Code.CONFLICT, f"Nothing in {job} has failed, so there is nothing to run again.{advice}"
             )
         runs = Runs(self._jobs, family)
-        failed, last, listed_in, sources = runs.still_failing(failed, request.excerpts)
+        failed, last, listed_in = runs.still_failing(failed, request.excerpts)
         old = without_folders(last.submission, request)
         limits.check_spec(spec := _as_asked(runs.with_latest_limits(old.spec, failed), request))
         chosen = to_bitmap(failed, spec.array) if spec.array else None
         new = Submission(old.user, spec, self._clock.wall, request.key, job, chosen, lender=old.lender)
         new = replace(new, contents=request.contents, sources=(*old.sources, *request.sources))
-        return self._admit(new, failed.bit_count(), listed_in, sources)
+        return self._admit(new, failed.bit_count(), listed_in, runs.last_runs(failed))
 
     def _resume(self, job: JobId, family: Family, only: JobRecord | None, request: RerunRequest) -> Submitted:
         old = family.submission
@@ -193,7 +193,7 @@ class Admission:
         untouched = listed(tasks ^ set_of(recorded))[:1]  # they are all alike
         records = list(filter(None, (self._jobs.record(family, task) for task in (*recorded, *untouched))))
         self._dependencies.require_same_data(old, records)
-        furthest, origins = runs.furthest(tasks, self._exports.can_resume), dict[int, Origin]()
+        furthest, origins = runs.furthest(tasks, self._exports), dict[int, Origin]()
         for run, own in furthest.items():
             subject = job if run is family else run.job_id(lowest(own)) if only else str(run.number)
             origins |= self._exports.origins(subject, request.key, run, own)
@@ -218,7 +218,7 @@ class Admission:
                 f"{len(origins):,} checkpoints are more than one array can resume. Resume its jobs singly, "
                 f"as in `tidepool rerun {family.job_id(lowest(tasks))} --resume`.",
             )
-        admitted = self._admit(new, tasks.bit_count(), family, list(furthest))
+        admitted = self._admit(new, tasks.bit_count(), family, runs.last_runs(tasks))
         self._exports.resumed(job)
         return admitted
 
@@ -242,7 +242,7 @@ class Admission:
         submission: Submission,
         count: int,
         rerun_of: Family | None = None,
-        sources: Sequence[Family] = (),
+        last_runs: Sequence[Family] = (),
     ) -> Submitted:
         self._outbox.refuse_if(self._outbox.doubt.explain())
         limits.check_sources(submission.sources)
@@ -280,7 +280,7 @@ class Admission:
         self._outbox.boundary()
         if rerun_of is None:
             return Submitted(str(self._jobs.add(submission).number), count)
-        others = (run for run in sources if len(run.submission.reruns) < MAX_RERUNS)
+        others = (run for run in last_runs if len(run.submission.reruns) < MAX_RERUNS)
         earlier_runs = list({run.number: run for run in (rerun_of, *others)}.values())
         family = self._jobs.add_rerun(submission, earlier_runs)
         self._dependencies.refresh([run.number for run in earlier_runs], family.tasks)

@@ -85,10 +85,9 @@ class Exports:
             return 0 if only.state is JobState.SUCCEEDED else 1 << task_of(only.id)
         return family.tasks_in(_states_to_resume(family))
 
-    def can_resume(self, family: Family, task: int) -> bool:
-        """Once its checkpoint has come to the vault."""
+    def to_resume_from(self, family: Family, task: int) -> Bundle | None:
         record = self._jobs.record(family, task)
-        return bool(record and (record.export or self._origin(family, record)))
+        return origin.bundle if record and (origin := self._origin(family, record)) else None
 
     def origins(self, subject: JobId, key: str | None, family: Family, tasks: TaskSet) -> dict[int, Origin]:
         """What those tasks resume from. It refuses while one is on its way, or if saved work is lost."""

@@ -1,21 +1,24 @@
 """Which inputs and limits a rerun has: those of each task's latest run, whichever of its ids is given."""
 
-from collections.abc import Callable, Container, Iterable
+from collections import defaultdict
+from collections.abc import Container, Iterable
 from functools import reduce
 from operator import or_
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from tidepool.broker.core.jobs.exports import Exports
 from tidepool.broker.core.jobs.family import Family
 from tidepool.broker.core.jobs.parents import UNSUCCESSFUL
 from tidepool.broker.core.jobs.records import Jobs
-from tidepool.broker.core.jobs.task_sets import TaskSet, set_of
+from tidepool.broker.core.jobs.task_sets import TaskSet, listed, set_of
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import submission_of
 from tidepool.model.job import JobState
 from tidepool.model.limits import MAX_EXCERPTS
-from tidepool.model.spec import VM, Excerpt, JobSpec
+from tidepool.model.line import saved_seconds
+from tidepool.model.spec import VM, Bundle, Excerpt, JobSpec
 
 _OPEN = (None, *UNSUCCESSFUL)  # a later run of such a task stands for it
 
@@ -24,7 +27,6 @@ class Failing(NamedTuple):
     tasks: TaskSet
     last: Family  # whose inputs they have
     listed_in: Family  # where all who wait for the submission that was named will look for their rerun
-    sources: list[Family]  # their latest runs, for which others may wait
 
 
 class Runs:
@@ -57,7 +59,7 @@ class Runs:
             )
         below = {each.number for each in self._jobs.with_reruns(self._asked)}
         is_link = last.number in below and not tasks & ~last.task_set
-        return Failing(tasks, last, last if is_link else self._asked, list(failing))
+        return Failing(tasks, last, last if is_link else self._asked)
 
     def require_unmended(self, tasks: TaskSet) -> None:
         """A checkpoint holds the inputs of the run that made it."""
@@ -74,15 +76,32 @@ class Runs:
     def unfinished(self, tasks: TaskSet) -> TaskSet:
         return tasks & ~reduce(or_, _those_in(self._latest(tasks), (JobState.SUCCEEDED,)).values(), 0)
 
-    def furthest(self, tasks: TaskSet, can_resume: Callable[[Family, int], bool]) -> dict[Family, TaskSet]:
-        """The runs to resume them from. One that went on from the named run's work, and stopped, has more."""
-        taken = {self._asked: tasks}
-        for run in sorted(self._jobs.with_reruns(self._asked, _has_resumed), key=lambda each: each.number)[
-            1:
-        ]:
-            stopped = (task for task in {*run.records, *run.submission.origins} if can_resume(run, task))
-            taken[run] = tasks & run.tasks_in(UNSUCCESSFUL) & set_of(stopped)
-        return _last_of_each(taken)
+    def last_runs(self, tasks: TaskSet) -> list[Family]:
+        """A new run is listed in these, so that whoever waits for any earlier run comes to it."""
+        return list(_last_of_each({run: tasks & run.task_set for run in self._all}))
+
+    def furthest(self, tasks: TaskSet, exports: Exports) -> dict[Family, TaskSet]:
+        """The runs to resume them from: of those whose work goes on from the named run's checkpoint."""
+        ahead: dict[
+            tuple[int, Bundle | None], float
+        ] = {}  # a task's checkpoint, by its seconds of further work
+        best: dict[int, tuple[float, Family]] = {}
+        for run in filter(_has_resumed, self._all):
+            past = set_of({*run.records, *run.submission.origins}) if run.number > self._asked.number else 0
+            for task in listed(tasks & past):
+                ahead.setdefault((task, exports.to_resume_from(self._asked, task)), 0.0)
+                origin, record = run.submission.origins.get(task), self._jobs.record(run, task)
+                if record and (before := ahead.get((task, origin.bundle if origin else None))) is not None:
+                    seconds, files = before + saved_seconds(record), exports.to_resume_from(run, task)
+                    if files:
+                        ahead.setdefault((task, files), seconds)
+                    is_usable = record.state in UNSUCCESSFUL and (files or record.export)
+                    if is_usable and seconds >= best.get(task, (0.0,))[0]:
+                        best[task] = seconds, run
+        by_run = defaultdict[Family, list[int]](list)
+        for task, (_, run) in best.items():
+            by_run[run].append(task)
+        return _last_of_each({self._asked: tasks} | {run: set_of(own) for run, own in by_run.items()})
 
     def with_latest_limits(self, spec: JobSpec, tasks: TaskSet) -> JobSpec:
         """The largest, if they differ, as an array has one spec."""
