@@ -23,7 +23,7 @@ Cards could not go in a host's offer, as the broker groups hosts by equal offers
 
 Until now nothing that an administrator wrote ran outside a sandbox. A sandbox has no network, so this cannot run in one.
 An agent that root set up runs it, and one under a person's own account does not unless told. The leader passes on no such order from a controller, so one campus's server cannot run commands on another's hosts.
-A campus's own controller, or one that stands in for it, still could.
+A campus's own controller, or one that stands in for it, still could, until hosts [asked a broker](bugs/11091-controller-chooses-a-wake-command.md).
 
 ## What sleep costs jobs
 

@@ -153,11 +153,17 @@ class Machines:
         self.kill(name)
         self.brokers = [broker for broker in self.brokers if broker != name]
         (self.folder / "aside").mkdir(exist_ok=True)
-        return self.dir(name).rename(self.folder / "aside" / name)
+        if (aside := self.folder / "aside" / name).exists():  # a restore has used its name again
+            aside.rename(aside.with_suffix(f".{next(self._numbers)}"))
+        return self.dir(name).rename(aside)
 
     def copy_data(self, name: str) -> Path:
         """Of a node that is stopped."""
-        return Path(shutil.copytree(self.dir(name) / "data", self.folder / f"{name}.copy", symlinks=True))
+        return Path(
+            shutil.copytree(
+                self.dir(name) / "data", self.folder / f"{name}.copy-{time.monotonic_ns()}", symlinks=True
+            )
+        )
 
     def swap_data(self, name: str, other: Path) -> None:
         self.say(f"{name} gets its other disk")

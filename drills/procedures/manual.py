@@ -5,6 +5,8 @@ import time
 from collections.abc import Callable
 from dataclasses import dataclass
 from functools import partial
+from itertools import product
+from random import Random
 
 from drills.procedures.machines import CAMPUSES, LABS, Machines
 from drills.procedures.users import Users
@@ -19,6 +21,7 @@ RELEASES = {
 }
 SITES = [f"{campus}-site" for campus in CAMPUSES]
 HOSTS = [f"{lab}-host1" for labs in LABS.values() for lab in labs]
+TIMED = "backups"
 NEEDS_RECOVERY = "No controller knows of them all"
 MAY_HAVE_JOINED = "a host that has joined since may have a later save"
 MAY_HAVE_SAVED = "a host that has been off since may have a later save"
@@ -160,34 +163,36 @@ def halt(pool: Machines, users: Users, *, accepts_loss: bool) -> None:
 def restore(
     pool: Machines, users: Users, *, salvages: bool, is_too_old: bool = False, twice: bool = False
 ) -> None:
-    backup, folder = pool.folder / "backup", pool.dir("broker1")
+    broker, timed = pool.brokers[0], pool.folder / TIMED / "latest"
+    backup, folder = timed if timed.exists() else pool.folder / "backup", pool.dir(broker)
     take = partial(pool.insist, lambda: pool.old("backup", "take", folder, backup))
-    take()
+    if backup != timed:
+        take()
     users.await_progress()
     since = time.monotonic()
-    if pool.old is pool.new:
+    if pool.old is not pool.new:
+        take()
+    elif backup != timed:
         with pool.kills():
             take()
-    else:
-        take()
     pool.step("backup", "verify", backup)
     users.await_progress()
     pool.stop(*pool.brokers)
-    salvage = [f"--salvage={pool.set_aside(broker)}" for broker in list(pool.brokers)]
+    salvage = [f"--salvage={pool.set_aside(each)}" for each in list(pool.brokers)]
     late = salvage.pop() if twice else None
     if not salvages:  # otherwise all that was acknowledged is owed
         users.accept_loss(since)
     pool.step("backup", "restore", backup, folder, *(salvage if salvages else ["--backup-only"]))
     pool.hand_out((folder / "admin.toml").read_text())
-    pool.brokers = ["broker1"]
-    pool.start("broker1")
+    pool.brokers = [broker]
+    pool.start(broker)
     if twice:  # the last old folder turns up late
         pool.wait_for_brokers()
         users.await_progress()
-        pool.stop("broker1")
+        pool.stop(broker)
         pool.step("backup", "restore", backup, folder, late)
         pool.hand_out((folder / "admin.toml").read_text())
-        pool.start("broker1")
+        pool.start(broker)
     if is_too_old:  # the new broker would refuse its controllers
         pool.stop(*HOSTS, *SITES)
         pool.start(*SITES, *HOSTS)
@@ -309,3 +314,28 @@ for release, commit in RELEASES.items():
     PROCEDURES[f"upgrade-{release}"] = Procedure(
         upgrade if release == OLDEST_PEER else upgrade_stopped, 3, commit
     )
+
+# They take any three brokers, leave three, and may lose nothing.
+PAIRED = (
+    *("move-three", "replace-gone", "wipe-in-turn", "old-disk", "cold-start", "cold-start-without"),
+    *("restore", "restore-twice", "rekey", "reinstall"),
+)
+
+
+def draw_pairs(count: int, chance: Random) -> list[str]:
+    return chance.sample(["+".join(pair) for pair in product(PAIRED, repeat=2)], count)
+
+
+def procedure_named(name: str) -> Procedure:
+    first, *others = (PROCEDURES[each] for each in name.split("+"))
+
+    def follow(pool: Machines, users: Users) -> None:
+        first.follow(pool, users)
+        for other in others:
+            pool.wait_for_brokers()
+            (pool.folder / TIMED).mkdir(exist_ok=True)
+            pool.step("backup", "rotate", pool.dir(pool.brokers[0]), pool.folder / TIMED)
+            pool.killed.clear()
+            other.follow(pool, users)
+
+    return Procedure(follow, first.brokers, first.old)

@@ -30,9 +30,11 @@ class Backlog:
         self._old, self._new = old.for_user(self._file), new.for_user(self._file)
         self._outputs: dict[str, str] = {}
         self._drafter: tuple[str, str] | None = None
+        self._bound: tuple[str, str] | None = None  # a held job, and the campus of its dataset
+        self._edited = ""
 
-    def lay_down(self, gate: str) -> str:
-        """Queued jobs wait for a host with the label `gate`. Says what it made."""
+    def lay_down(self, gate: str, campus: str = "") -> str:
+        """Queued jobs wait for a host labelled `gate`, and data stays on `campus`. Says what it made."""
         gated = f"--label={gate}"
         self._folder.mkdir()
         self._file.write_text(self._admins[0]("token", "user", _USER))
@@ -47,7 +49,12 @@ class Backlog:
             self._start_drafter()
             self._mend_sweep(gated)
             made += ["a snapshot with a draft", "a mended sweep", "two readers"]
-        self._submit_many(_QUEUED, gated)
+        queued = self._submit_many(_QUEUED, gated)
+        if campus and "edit" in self._old("--help").split():
+            self._old("edit", edited := queued[-1], "--priority=7", "--time-limit=1h")
+            self._edited = edited
+            self._bind_data(gated, campus)
+            made += ["an edit", "a replaced dataset", "a bound job"]
         return ", ".join(made)
 
     def check(self) -> int:
@@ -55,6 +62,8 @@ class Backlog:
         if not self._outputs:
             return 0
         self._file.write_text(self._admins[1]("token", "user", _USER))
+        if self._bound:
+            self._check_data(*self._bound)
         with Client(self._file) as client:  # a command for each would take half of a drill's CPU
             for job, right in self._outputs.items():
                 if (view := client.wait(job, timeout=PATIENCE_SECONDS)).state is not JobState.SUCCEEDED:
@@ -127,6 +136,31 @@ class Backlog:
         self._old("wait", self._old("rerun", sweep, each).strip())
         self._outputs[reader] = "1\n2\n3\n"
         self._outputs[self._submit(gated, f"--input=job:{sweep}.1/out", "--", "cat", "out")] = "2\n"
+
+    def _bind_data(self, gated: str, campus: str) -> None:
+        """Only jobs keep the first version of each."""
+        for version in ("first", "second"):
+            (file := self._folder / "data").write_text(f"{version}\n")
+            self._old("data", "put", "open", file)
+            file.write_text(f"{version}, bound\n")
+            self._old("data", "put", "bound", file, f"--campus={campus}")
+            if version == "first":
+                reader = self._submit(gated, "--data=pool:open", "--", "cat", "/data/open")
+                held = self._submit(f"--after={reader}", "--data=pool:bound", "--", "cat", "/data/bound")
+                self._old("hold", held)
+                self._outputs |= {reader: "first\n", held: "first, bound\n"}
+                self._bound = held, campus
+
+    def _check_data(self, held: str, campus: str) -> None:
+        if self._new.json("status", held)["state"] == "held":
+            self._new("release", held)
+        both = ("--data=pool:open", "--data=pool:bound", "--", "cat", "/data/open", "/data/bound")
+        self._outputs[new := self._new("submit", *_SMALL, *both).strip()] = "second\nsecond, bound\n"
+        for job in (held, new):
+            if (campuses := self._new.json("status", job)["campuses"]) != [campus]:
+                raise WrongAnswer(f"job {job} is bound to {campuses}, and not to {campus}")
+        if (view := self._new.json("status", self._edited))["priority"] != 7 or view["time_limit"] != 3600:
+            raise WrongAnswer(f"job {self._edited} has lost its edit")
 
     def _start_drafter(self) -> None:
         job = self._submit("--", "python3", "-c", _DRAFTER)

@@ -1,6 +1,6 @@
 # 5520: after a restore, a job that had ended went on from an outlived copy
 
-State: fixed, unless a controller was lost too, and no host remembers the end. What is left is a [known issue](../../README.md#known-issues).
+State: fixed.
 
 **Found by** independent testing of restores and merges. A job had succeeded at checkpoint 10. A desktop came back with checkpoint 3, and 211 of 300 committed lines were replaced.
 
@@ -21,7 +21,10 @@ That costs a synced write for each such end, and up to 4 KB in each hello and ea
 
 Independent testing of that showed a late note holding a job again that its owner had released. A hold as ended now answers every note.
 
-**Left.** The runner and the holders may all have been wiped, run 0.5.0, or have seen 200 more ends. A salvaged ledger closes that gap for jobs that were saved at the backup ([4503](4503-salvage-omits-output.md)). The expected failure is in `tests/broker_core/test_core_open_faults.py`.
+**Notes can be lost too.** The runner and the holders may all have been wiped, or have seen 200 more ends. So a host now says from which write of the ledger its notes are whole.
+If a campus's list is lost and no old ledger was read, each of its hosts must have them from before the backup. One that does not, or is revoked unheard, leaves the campus's saved and unlisted jobs held, for their owners to release.
+That keeps the attempt below for the case in which the pool cannot know. It costs a `release` of each such job on a campus with an erased lab, a new host, or nodes of 0.6.0.
+The tests are the last of `test_core_lost_ends.py`, and `tests/host/test_notes_of_ends.py`.
 
 ## Attempt
 

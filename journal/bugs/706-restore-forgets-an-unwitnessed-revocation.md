@@ -1,6 +1,6 @@
 # 706: a restore undid a revocation that no controller heard of
 
-State: a limit, if no old ledger can be read. What is left is a [known issue](../../README.md#known-issues).
+State: fixed for tokens. A machine's revocation that no controller and no administrator's client knows of is still undone, if no old ledger can be read.
 
 Found by independent testing of the operator's tools.
 
@@ -23,6 +23,11 @@ That is not the default, as it locks out every user and every lab's disk image. 
 
 **Tests.** `tests/broker_core/test_core_access.py`, `tests/acceptance/test_after_a_restore.py`, and the third of `tests/server/test_two_histories.py`.
 
-**With `--salvage`,** the old ledger's withdrawals are now repeated, those of machines too ([4503](4503-salvage-omits-output.md)). With no ledger to read, the argument above stands. The expected failure is in `tests/broker_core/test_core_open_faults.py`.
+**With `--salvage`,** the old ledger's withdrawals are now repeated, those of machines too ([4503](4503-salvage-omits-output.md)).
 
-**Built, run and dropped:** revoking every token at each review. That passed the expected failure, but locked out every user after an ordinary restore, and seven tests failed. It did nothing for machines' certificates. `backup restore` says to repeat recent revocations.
+**Built, run and dropped:** revoking every token at each review. That passed the expected failure, but locked out every user after an ordinary restore, and seven tests failed. It did nothing for machines' certificates.
+
+**Kept: suspending them.** Only an administrator's token can revoke, and its client keeps the count. So a restore that reads no old ledger suspends every token and join token until the client of each such token has been heard, which the manual already asks for.
+`broker recover` is the way back if a file is lost. A gap that a client shows opens the review, as before, which covers machines too. Until then a revoked machine is let in, since shutting all out would stop every job.
+
+**Cost.** After such a restore, users wait for that step. A copy of a client file that never saw the last revocation passes for the original. The test is `test_older_tokens_wait_for_word_that_none_was_revoked` in `tests/server/test_repeated_restores.py`.

@@ -16,5 +16,8 @@ Without the file the member was removed, may have been one of a write's two disk
 | Go on, but in doubt, as from a copied folder | Tried. That too waits for `broker recover`. |
 | Take the seat after the promotion | Wrong: a write could then count on a disk that no seat names. |
 
-**What is left.** The file outlasts a promotion by a moment. A broker that froze just then, while its etcd ran on until it was removed, would pass for one that never voted.
-A write could be lost only if the third broker was cut off meanwhile, and the leader's disk was lost straight after the removal. Hosts and controllers that had seen it would then halt the pool (rule 15).
+**What that left.** The file outlasts a promotion by a moment. A broker that froze just then, while its etcd ran on until it was removed, passed for one that never voted.
+A write could then be lost, if the third broker was cut off meanwhile and the leader's disk was lost straight after the removal.
+
+The file now has the member's id, and a member whose own log has its removal counts as lost. That searches etcd's log for raft's encoding of the change, which was tried with 3.4.23 alone.
+Deleting the file before the promotion was rejected, as it brings back most of the first bug. `test_a_member_with_no_vote_is_not_called_damaged_and_counts_if_it_may_have_voted` in `tests/server/test_ledger_disks.py` shows it on real members.

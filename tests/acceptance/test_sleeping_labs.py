@@ -24,7 +24,7 @@ wire = socket.socket(socket.AF_PACKET, socket.SOCK_RAW, socket.htons(0x0800))
 wire.bind(("there", 0))
 wire.settimeout(30)
 order = WakeHosts("lab", "wake-on-lan", (Sleeper("asleep", ("02:00:00:00:00:2a",)),))
-asyncio.run(Caller(None, runs_commands=False).obey(order))
+asyncio.run(Caller(None, ask_broker=None).obey(order))
 print(wire.recv(2000).hex())
 """
 
@@ -51,12 +51,26 @@ def test_a_sleeping_lab_is_woken_for_a_stranded_job(up, tmp_path):
     assert "KWH" in world.run("usage", "--by", "lab").stdout
 
 
+def obey(command, in_fleet_file, name="asleep"):
+    caller = Caller(None, ask_broker=lambda lab: asyncio.sleep(0, in_fleet_file))
+    asyncio.run(caller.obey(WakeHosts("lab", command, (Sleeper(name, ()),))))
+
+
+def test_a_controller_cannot_choose_what_a_host_runs(tmp_path):
+    command = f"touch {tmp_path}/ran"
+    obey(command, "true")
+    obey(command, command, "-oProxyCommand=true")
+    assert not (tmp_path / "ran").exists()
+    obey(command, command)
+    assert (tmp_path / "ran").exists()
+
+
 @pytest.mark.parametrize(
     ("command", "why"),
     [("seq 9999 >&2; echo no route >&2; exit 3", "no route"), ("Wake-on-LAN", "an Ethernet card")],
 )
 def test_a_failure_to_wake_is_logged_with_its_cause(caplog, command, why):
-    asyncio.run(Caller(None, runs_commands=True).obey(WakeHosts("lab", command, (Sleeper("asleep", ()),))))
+    obey(command, command)
     assert why in caplog.text
     assert len(caplog.text) < 1000
 

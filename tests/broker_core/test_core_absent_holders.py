@@ -65,6 +65,7 @@ def restore_with_north(fate):
     for _ in range(3):
         pool.wait(60)
     for campus, hosts in HOSTS.items():
+        pool.say(campus, *(site.Witness(stamp, ends_since=(each, 1)) for each in hosts))
         pool.report(campus, *(each for each in hosts if each not in ("north-b1", "north-c1")))
     assert job == f"{array}.0"
     return pool, job, save

@@ -337,3 +337,31 @@ def test_a_job_whose_cores_come_back_is_counted_with_them():
     lose_a_release(pool, job, is_salvaged=True)
     pool.core.control.cancel("ada", job)
     assert pool.core._jobs._queue.slots("ada") == 0
+
+
+def test_a_repeated_restore_waits_for_every_controller_again():
+    pool = Pool()
+    stamp = pool.core.stamp()
+    for campus in ("north", "south"):
+        pool.ledger = dict(_recovered(list(pool.ledger.items()), [], 0))
+        pool.restart()
+        pool.core.sites.connect(f"{campus}-site", replace(hello_of(campus, stamp, []), lacks_list=False))
+        pool.flush()
+    assert "It waits for north-site" in pool.core.trust.explain()
+
+
+@pytest.mark.parametrize("since", [None, 0, 1, 10**6], ids=["wiped", "of 0.6.0", "all along", "too late"])
+@pytest.mark.parametrize("is_copy_late", [False, True])
+def test_with_no_list_a_job_goes_on_only_if_every_host_has_its_notes_of_ends(since, is_copy_late):
+    pool = Pool()
+    job = pool.running()
+    backup, copy = list(pool.ledger.items()), save(pool, job)
+    restore(pool, backup, was_away=True, lacks_list=True)
+    if not is_copy_late:
+        give_back(pool, job, copy)
+    for campus, hosts in HOSTS.items():
+        for host in hosts:
+            if (its := since if host == "north-a1" else 1) is not None:
+                pool.say(campus, site.Witness(pool.core.stamp(), ends_since=(host, its)))
+        pool.report(campus, *hosts)
+    assert (give_back(pool, job, copy).state == "held") == (since != 1)

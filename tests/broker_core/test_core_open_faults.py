@@ -6,7 +6,7 @@ from tests.broker_core.harness import Pool
 from tests.broker_core.test_core_absent_holders import HOSTS
 from tests.broker_core.test_core_access import revoke_unheard_and_restore
 from tests.broker_core.test_core_lost_ends import restore, save
-from tests.broker_core.test_core_trust import give_back, restart_a_running_pool
+from tests.broker_core.test_core_trust import restart_a_running_pool
 from tidepool.model import site_messages as site
 from tidepool.model.host_messages import Holding
 
@@ -31,26 +31,6 @@ def test_a_job_does_not_go_on_from_before_a_copy_that_has_no_signed_record():
         pool.say("north", site.Heard(host, Holding(job, "run", 1, copies=(noted.saved.checkpoint, latest))))
     hear_hosts(pool)
     assert pool.record(job).state == "held" or pool.record(job).checkpoint == latest
-
-
-@is_open(
-    reason="5520: only a controller's list or a host's note tells an ended job from one that was running"
-)
-def test_a_job_that_has_ended_stays_held_though_no_node_remembers_that():
-    pool = Pool()
-    job = pool.running()
-    backup, outlived = list(pool.ledger.items()), save(pool, job)
-    pool.end(job)
-    restore(pool, backup, was_away=True, lacks_list=True)
-    give_back(pool, job, outlived)
-    hear_hosts(pool)
-    assert pool.record(job).state == "held"
-
-
-@is_open(reason="706: nothing that is left knows of the revocation")
-def test_a_revocation_that_no_controller_heard_of_outlasts_a_restore():
-    pool, _ = revoke_unheard_and_restore(was_away=False)
-    assert pool.core.accounts.count_tokens("bob") == 0
 
 
 def roll_back_every_node(pool, earlier):

@@ -9,7 +9,7 @@ import subprocess
 import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing, suppress
+from contextlib import asynccontextmanager, closing, suppress
 
 import pytest
 
@@ -23,7 +23,13 @@ from tidepool.broker.ledger.gateway import FEWEST_PAIRS, OUT_OF_RANGE, Range, de
 from tidepool.broker.ledger.hedge import Unanswered
 from tidepool.broker.ledger.sqlite import SqliteLedger, create, files_of, renew_index
 from tidepool.broker.replication.cluster import Cluster
-from tidepool.broker.replication.process import client_endpoint, listening, make_credentials, running_etcd
+from tidepool.broker.replication.process import (
+    MemberStopped,
+    client_endpoint,
+    listening,
+    make_credentials,
+    running_etcd,
+)
 from tidepool.broker.replication.storage import Storage
 
 make_disk = test_file_systems.make_disk
@@ -107,8 +113,15 @@ def test_a_ledger_that_is_reopened_beside_a_scrub_keeps_its_index_and_its_locks(
                 )
 
 
-async def test_a_member_that_died_before_its_promotion_is_called_neither_removed_nor_damaged(
-    tmp_path, caplog
+@asynccontextmanager
+async def until_it_exits():
+    with suppress(MemberStopped):
+        yield
+
+
+@pytest.mark.parametrize("is_removed", [False, True])
+async def test_a_member_with_no_vote_is_not_called_damaged_and_counts_if_it_may_have_voted(
+    tmp_path, caplog, is_removed
 ):
     address, storage = free_address(), Storage(tmp_path / "learner")
     async with one_member(tmp_path) as cluster:
@@ -117,6 +130,7 @@ async def test_a_member_that_died_before_its_promotion_is_called_neither_removed
         settings = {"NAME": address, "INITIAL_CLUSTER_STATE": "existing", "INITIAL_CLUSTER": names}
         keys = make_credentials(tmp_path / "its keys", b"s" * 32, address.partition(":")[0])
         async with (
+            until_it_exits(),
             running_etcd(storage.etcd, keys, settings | listening(address, address)),
             asyncio.timeout(60),
         ):
@@ -126,10 +140,16 @@ async def test_a_member_that_died_before_its_promotion_is_called_neither_removed
                     if (await learner.status()).raft_applied_index > goal.raft_index + 5:
                         break
                     await barrier(cluster.gateway)
+            [me] = (each for each in members if each.learner)
+            (storage.etcd / "unpromoted").write_text(str(me.id))  # and its broker freezes
+            if is_removed:
+                await cluster.promote(me)
+                await cluster.remove(me)
+                await asyncio.Event().wait()
     with caplog.at_level("INFO", "tidepool.broker.replication.storage"):
         assert await storage.salvage({}) is None
     [said] = [each.message for each in caplog.records if each.name.endswith("storage")]
-    assert "had no vote" in said
+    assert "had no vote" in said and storage.never_voted != is_removed
 
 
 @pytest.mark.skipif(not shutil.which("lsattr"), reason="needs lsattr")

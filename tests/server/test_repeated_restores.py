@@ -4,19 +4,23 @@ import asyncio
 import errno
 import os
 import shutil
+import time
 
 import msgspec
 import pytest
 from msgspec.structs import replace
 
-from tests.broker_core.harness import Pool, commit
+from tests.broker_core.harness import Pool, commit, refused
 from tests.broker_core.test_core_datasets import listed, put
 from tests.server import test_old_folders, test_restore
 from tests.server.test_old_folders import restored
 from tests.server.test_restore import back_up
 from tidepool.broker import rekey
+from tidepool.broker.backup import rotation
+from tidepool.broker.backup.folder import BackupFolder, HasMore
 from tidepool.broker.backup.restore import restore_backup
 from tidepool.broker.core import BrokerCore
+from tidepool.broker.core.recovery.labels import Label
 from tidepool.broker.core.schema import LedgerRows, Table
 from tidepool.broker.ledger.checksum import with_checksum
 from tidepool.broker.ledger.spare import sound_records
@@ -25,12 +29,16 @@ from tidepool.broker.replication.storage import Storage
 from tidepool.broker.signer import Signer
 from tidepool.broker.vault.disk import Disk
 from tidepool.broker.vault.namespace import Namespace
+from tidepool.cli import backup as commands
 from tidepool.files import blobs, segments
 from tidepool.files.bundle import BundleManifest
+from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.formats import Format
 from tidepool.model.job import Gap, Head, Output, Stream
+from tidepool.model.platforms import ANYWHERE
 from tidepool.model.spec import Bundle
-from tidepool.model.views import Member, RerunRequest, Role
+from tidepool.model.views import JoinGrant, Member, RerunRequest, Role, UserRequest
+from tidepool.node.folder import Folder
 
 broker, old = test_restore.broker, test_old_folders.old
 DIGEST, BLOB = blobs.encode(msgspec.msgpack.encode(BundleManifest(Format.BUNDLE.version, (), ())))
@@ -44,11 +52,14 @@ def keep_ledger(pool, folder):
     return folder
 
 
-def restore(pool, backup, path, *olds):
+def restore(pool, backup, path, *olds, is_served=False):
     summary = asyncio.run(restore_backup(backup, path, olds))
     pool.ledger = dict(sound_records(Storage(path / "data").sqlite))
     del pool.ledger["doubt/pool"]
     pool.restart()
+    if is_served:
+        pool.connect("north", "south")
+        pool.wait(15)
     return summary
 
 
@@ -173,3 +184,106 @@ def test_a_backup_from_before_a_new_key_does_not_bring_its_brokers_key_back(brok
     asyncio.run(restore_backup(backup, tmp_path / "new", [broker.path]))
     rows = LedgerRows(sound_records(Storage(tmp_path / "new/data").sqlite))
     assert rows.row(Table.MEMBER, broker.name, Member).key == ""
+
+
+@pytest.mark.parametrize("word", ["its client", "recover", "an old ledger"])
+def test_older_tokens_wait_for_word_that_none_was_revoked(broker, tmp_path, word):
+    pool = Pool()
+    accounts = pool.core.accounts
+    accounts.set_user(UserRequest("boss", admin=True))
+    for user in ("boss", "ada"):
+        accounts.add_token(user, f"old {user}")
+    pool.core.members.add_join_token(JoinGrant(Role.HOST, "north", "north-a"), "old join")
+    pool.flush()
+    stamp, olds = pool.core.stamp(), [keep_ledger(pool, tmp_path / "old")] * (word == "an old ledger")
+    restore(pool, back_up(pool, broker, tmp_path / "backup"), tmp_path / "new", *olds)
+    core = pool.core
+    if not olds:
+        core.trust.hear_client("old ada", stamp, 0)
+        core.trust.hear_client("old boss", None, 0)
+        assert "suspended" in refused(Code.UNAVAILABLE, core.accounts.authenticate, "old ada")
+        refused(Code.UNAVAILABLE, core.members.grant_of, "old join")
+        assert core.accounts.authenticate(Folder.load(tmp_path / "new").pool_keys().restored_token).admin
+        core.trust.accept() if word == "recover" else core.trust.hear_client("old boss", stamp, 0)
+    pool.flush()
+    pool.restart()
+    assert pool.core.accounts.authenticate("old ada") and pool.core.members.grant_of("old join")
+
+
+@pytest.mark.parametrize("is_served", [False, True])
+def test_a_second_restore_takes_back_nothing_of_a_pool_that_was_in_use(broker, tmp_path, is_served):
+    pool = Pool()
+    backup = back_up(pool, broker, tmp_path / "backup")
+    pool.core.accounts.set_user(UserRequest("ada", group="Old"))
+    far = keep_ledger(pool, tmp_path / "far")
+    restore(pool, backup, tmp_path / "first", is_served=is_served)
+    pool.core.accounts.set_user(UserRequest("ada", group="New"))
+    restore(pool, backup, tmp_path / "second", keep_ledger(pool, tmp_path / "first"), far)
+    assert pool.core.accounts.get("ada").group == ("New" if is_served else "Old")
+
+
+def test_a_child_that_has_ended_in_an_old_folder_does_not_run_again(broker, tmp_path):
+    pool = Pool()
+    jobs = [pool.submit()]
+    jobs += (pool.submit(after=(jobs[-1],)) for _ in range(2))
+    backup = back_up(pool, broker, tmp_path / "backup")
+    for job in jobs:
+        assert pool.open("north", 1) == [job] and not pool.claim(job, "north-a1")
+        assert not pool.end(job, output=Output(), receipts=())
+    far = keep_ledger(pool, tmp_path / "far")
+    restore(pool, backup, tmp_path / "first", is_served=True)
+    restore(pool, backup, tmp_path / "second", keep_ledger(pool, tmp_path / "first"), far)
+    assert [pool.record(job).state for job in jobs] == ["succeeded"] * 3
+
+
+def test_a_rehearsal_is_left_if_the_pool_ran_on_after_it(broker, tmp_path):
+    pool = Pool()
+    job = pool.submit()
+    backup, real = back_up(pool, broker, tmp_path / "backup"), pool.ledger
+    restore(pool, backup, tmp_path / "spare")
+    pool.core.control.cancel("ada", job)
+    keep_ledger(pool, tmp_path / "spare")
+    backup.commit(replace(backup.read(), taken_at=time.time(), records=list(real.items())))
+    [warning] = restore(pool, backup, tmp_path / "new", tmp_path / "spare").warnings
+    assert "rehearsal" in warning and pool.record(job).state == "queued"
+
+
+def test_a_vault_that_turns_up_gives_back_a_checkpoint_that_was_given_up(broker, tmp_path):
+    pool, vault = Pool(), Disk(tmp_path / "far/data/vault")
+    job = pool.running()
+    assert not pool.save(job, output=Output(), receipts=())
+    pool.core.control.cancel("ada", job)
+    record = pool.record(job)
+    mac = Signer(*broker.pool_keys().secrets).save(job, record.checkpoint, None, record.output, ANYWHERE)
+    save = record.committed(replace(record.saved, mac=mac, platform=ANYWHERE))
+    for blob in ((DIGEST, BLOB), blobs.encode(msgspec.msgpack.encode(Label(job, "north", save, FILES)))):
+        vault.put(Namespace.of_inputs("ada", DIGEST, 7), *blob)
+    pool.flush()
+    pool.ledger[Table.JOB.key(job)] = msgspec.msgpack.encode(replace(record, export=None))
+    restore(pool, back_up(pool, broker, tmp_path / "backup"), tmp_path / "new", tmp_path / "far")
+    [view] = pool.core.exports.page("ada", job, None, 1).checkpoints
+    assert (view.files, view.folder) == (FILES, "work")
+
+
+def test_an_encrypted_backup_does_not_give_way_to_a_plain_one(tmp_path):
+    BackupFolder(tmp_path / "latest", key=bytes(32)).prepare()
+    with pytest.raises(TidepoolError, match="has no key") as refusal:
+        BackupFolder(tmp_path / "latest").prepare()
+    assert not isinstance(refusal.value, HasMore)
+
+
+def test_the_latest_backup_stays_until_the_next_is_whole(broker, tmp_path, monkeypatch):
+    def take(_broker, place, reserve):
+        if place.name == rotation.LATEST:
+            raise HasMore("It has more.")
+        BackupFolder(place).prepare()
+        raise TidepoolError(Code.UNFIT_MACHINE, "The disk is full.")
+
+    latest = back_up(Pool(), broker, tmp_path / "backups/latest")
+    broker.data.mkdir()
+    monkeypatch.setattr(commands, "_take", take)
+    with pytest.raises(TidepoolError, match="is full"):
+        commands.rotate.callback(broker.path, latest.path.parent)
+    assert latest.read() and [each.name for each in latest.path.parent.iterdir() if each.is_dir()] == [
+        "latest"
+    ]

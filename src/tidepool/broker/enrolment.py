@@ -33,6 +33,7 @@ from tidepool.node.enrolment import (
     NEIGHBOURS_PATH,
     RENEW_PATH,
     SERVERS_PATH,
+    WAKE_COMMAND_PATH,
     Enrolled,
     EnrolRequest,
     Renewal,
@@ -149,7 +150,18 @@ def enrolment_routes(
         host = require_member(request, Role.HOST)
         return json_response(await leadership.call(lambda core: _neighbours(core, host)))
 
+    async def wake_command(request: web.Request) -> web.Response:
+        host, lab = require_member(request, Role.HOST), request.match_info["lab"]
+
+        def read(core: BrokerCore) -> str:
+            labs = core.members.plan(core.members.require(host.name).campus).labs
+            core.members.refuse_if_replaced(host.name, host.enrolment)
+            return next((each.wake_command for each in labs if each.name == lab), "")
+
+        return json_response(await leadership.call(read))
+
     return [
+        web.get(WAKE_COMMAND_PATH + "{lab}", wake_command),
         web.post(ENROL_PATH, enrol),
         web.post(RENEW_PATH, renew),
         web.get(SUCCESSION_PATH, succession),

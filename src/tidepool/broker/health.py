@@ -62,6 +62,7 @@ class Health:
         if self._ledger.is_in_sqlite and leading:
             lagging = tuple(sorted({*lagging, *self._mirrors_behind()}))
         warnings = (*self._peers.warnings(), *vault_warnings, *self._leadership.chores.warnings())
+        warnings += tuple(filter(None, [self._leadership.suspension]))
         if obstacle := self._why_the_move_waits():
             warnings += (f"The ledger stays on {self._folder.name} alone {obstacle}.",)
         elif self._ledger.is_in_sqlite and leading and (behind := self._mirrors_behind()):

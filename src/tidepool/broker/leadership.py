@@ -75,6 +75,12 @@ class Leadership:
         return self._commit_loop.doubt if self._commit_loop else ""
 
     @property
+    def suspension(self) -> str:
+        with suppress(TidepoolError):
+            return self.commit_loop().apply(lambda core: core.tokens.explain_suspension())
+        return ""
+
+    @property
     def stamp(self) -> Stamp | None:
         """Of the latest durable write, for a client to keep."""
         return self._commit_loop.stamp_for_clients if self._commit_loop else None

@@ -75,7 +75,8 @@ def recover(folder: Folder) -> str:
     Notes(folder).ask_for_recovery()
     return (
         f"If the pool has halted or doubts its ledger, {folder.name} will accept it as it stands: at once "
-        "if it is running, and otherwise when it starts. Writes that the ledger lacks stay lost."
+        "if it is running, and otherwise when it starts. Writes that the ledger lacks stay lost, "
+        "and tokens that a restore has suspended work again."
     )
 
 

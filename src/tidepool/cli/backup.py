@@ -106,7 +106,14 @@ def rotate(directory: Path, backups: Path) -> None:
     If that has something which the pool has lost, it becomes FOLDER/previous, and a new one is taken.
     """
     from tidepool.broker.backup.folder import BackupFolder, DamagedBackup, HasMore
-    from tidepool.broker.backup.rotation import LATEST, PREVIOUS, begin_anew, reserve_for
+    from tidepool.broker.backup.rotation import (
+        LATEST,
+        PREVIOUS,
+        discard_unfinished,
+        make_way,
+        move_up,
+        reserve_for,
+    )
     from tidepool.broker.backup.take import keeps_the_ledger
     from tidepool.node.running import locked
 
@@ -116,17 +123,21 @@ def rotate(directory: Path, backups: Path) -> None:
         return
     with writing_in(backups), locked(backups, "Another backup"):
         reserve = reserve_for(backups, broker.data)
+        move_up(backups)
         try:
-            _take(broker, backups / LATEST, reserve=reserve)
+            _take(broker, place := backups / LATEST, reserve=reserve)
+            return
         except HasMore:
-            if begin_anew(backups):
-                note(f"The last backup cannot be brought up to date. It is kept as {backups / PREVIOUS}.")
+            place = make_way(backups)
         except DamagedBackup:
             note(f"Warning: The last backup was damaged, and is taken again. Check the disk of {backups}.")
-            BackupFolder(backups / LATEST).discard_ledger()
-        else:
-            return
-        _take(broker, backups / LATEST, reserve=reserve)
+            BackupFolder(place).discard_ledger()
+        try:
+            _take(broker, place, reserve=reserve)
+        finally:  # one that lacks a damaged file is whole, though the command fails
+            discard_unfinished(backups)
+            if move_up(backups):
+                note(f"The last backup cannot be brought up to date. It is kept as {backups / PREVIOUS}.")
 
 
 def _take(broker: Folder, place: Path, set_aside: Path | None = None, reserve: int = 0) -> None:
@@ -218,9 +229,14 @@ def restore(
     click.echo(
         "Every other token is revoked. Make new ones with `tidepool token`."
         if revoke_tokens
-        else "Administrators' old tokens are now ordinary users'. A revocation that no controller heard of "
-        "is undone: repeat it, or restore with --revoke-tokens."
+        else "Administrators' old tokens are now ordinary users'."
     )
+    if summary.suspends_tokens:
+        click.echo(
+            "No old ledger was read, so a revocation may be lost, and older tokens are suspended. Run "
+            "`tidepool brokers` with each administrator's old client file. If you lack one, repeat your "
+            f"recent revocations, and run `tidepool broker recover {directory}`."
+        )
     click.echo(
         "Start no old broker's folder, and erase none until the pool is well and has a new backup. "
         "`tidepool brokers` says what it waits for, if anything."

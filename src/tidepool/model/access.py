@@ -43,7 +43,7 @@ class TokenView(Struct, frozen=True):
     issued_at: float | None = None
     issued_by: str | None = None
     expires_at: float | None = None
-    state: str = "valid"  # or "expired", or "used" for one that has admitted its one server
+    state: str = "valid"  # or "expired", "suspended", or "used" for one that has admitted its one server
 
 
 class Tokens(Struct, frozen=True):

@@ -170,6 +170,7 @@ class Hello(Message, frozen=True):
     brokers: tuple[Address, ...] = ()  # for a controller that was off while they were replaced
     own_address: Address | None = None  # on its side of any NAT
     ends: dict[JobId, int] = {}  # the epochs in which it has lately seen saved jobs end
+    ends_since: int = 0  # the ledger's sequence from which it has all of those, if it knows
     versions: dict[JobId, int] = {}  # of the records of the jobs that it only holds, which need no repeating
     cards: Cards = ()
 

@@ -211,6 +211,7 @@ class Witness(Message, frozen=True):
     # Going down, for the controller to keep.
     revocations: tuple[Revocation, ...] = field(default=(), name="withdrawals")
     ends: dict[JobId, int] = field(default_factory=dict)  # going up, its `Hello`'s from before a recovery
+    ends_since: tuple[HostName, int] | None = None  # likewise, and whose
 
 
 class Stranger(Message, frozen=True):

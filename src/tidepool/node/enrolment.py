@@ -15,6 +15,7 @@ LEVEL_PARAMETER = "level"  # in the query, as 0.6.0 refuses a body with a field 
 RENEW_PATH = "/v1/renew"
 SERVERS_PATH = "/servers"  # outside /v1, since a follower cannot pass a member's certificate on
 NEIGHBOURS_PATH = "/neighbours"  # a few hosts of other labs, for `doctor` to dial; only the leader knows any
+WAKE_COMMAND_PATH = "/wake-command/"  # and a lab of the asker's campus; likewise
 
 LIFETIME = timedelta(days=365)  # of a member's certificate
 EXPIRY_LABEL = "Valid until "  # begins a line above the certificate, where PEM allows any text

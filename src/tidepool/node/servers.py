@@ -4,6 +4,7 @@ import asyncio
 import random
 from collections.abc import Sequence
 from typing import TypeVar
+from urllib.parse import quote
 
 import aiohttp
 import msgspec
@@ -12,7 +13,7 @@ from tidepool.model.fleet import HostInfo
 from tidepool.model.ids import Address
 from tidepool.net.dialling import inside_addresses
 from tidepool.net.identity import Role, tls_name
-from tidepool.node.enrolment import NEIGHBOURS_PATH, SERVERS_PATH, Servers
+from tidepool.node.enrolment import NEIGHBOURS_PATH, SERVERS_PATH, WAKE_COMMAND_PATH, Servers
 
 T = TypeVar("T")
 
@@ -42,6 +43,20 @@ async def ask_for_neighbours(session: aiohttp.ClientSession, brokers: Sequence[A
         *(_ask(session, each, NEIGHBOURS_PATH, list[HostInfo]) for each in brokers)
     )
     return next(filter(None, answers), [])
+
+
+async def ask_for_wake_command(session: aiohttp.ClientSession, brokers: Sequence[Address], lab: str) -> str:
+    """Empty if that lab has none, or no leader answers."""
+    path = WAKE_COMMAND_PATH + quote(lab, safe="")
+    asked = [asyncio.ensure_future(_ask(session, each, path, str)) for each in brokers]
+    try:
+        for answer in asyncio.as_completed(asked):
+            if (command := await answer) is not None:
+                return command
+        return ""
+    finally:
+        for each in asked:
+            each.cancel()
 
 
 async def _ask(session: aiohttp.ClientSession, broker: Address, path: str, kind: type[T]) -> T | None:

@@ -121,6 +121,12 @@ class BackupFolder:
             raise TidepoolError(  # it is not safe for root to give away what is behind a link
                 Code.CONFLICT, f"{self.vault} is a link. Run this as the backup's owner, and not as root."
             )
+        if self.is_encrypted and not self._cipher:
+            raise TidepoolError(
+                Code.CONFLICT,
+                f"No backup was taken. {self.path} is encrypted, and this broker's ledger has no key. "
+                "See `tidepool brokers`. After a restore, run `tidepool backup encrypt` again.",
+            )
         if self.is_encrypted != bool(self._cipher) or self._is_under_another_key():
             raise HasMore(f"{self.path} is not encrypted as the pool's backups now are. Name a new folder.")
         open_versioned_directory(self.path, self._kind)

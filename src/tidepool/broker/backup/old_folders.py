@@ -78,6 +78,12 @@ def latest_keys(folders: Sequence[Path], backup: Backup) -> PoolKeys:
     return max((backup.pool_keys, *later), key=lambda keys: len(keys.history))
 
 
+def was_restored_beside(folder: Path, backup: Backup) -> bool:
+    """Whether the backup's pool was still running after that folder had been restored."""
+    keys = _keys_in(folder)
+    return keys is not None and backup.pool_keys.restored_at < keys.restored_at < backup.taken_at
+
+
 def in_the_way(path: Path) -> list[Path]:
     """What keeps `path` from being a new node's folder."""
     kept = _moved_inside(path)

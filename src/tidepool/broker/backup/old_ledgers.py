@@ -14,22 +14,24 @@ from typing import NamedTuple
 
 from msgspec.msgpack import encode
 
+from tidepool.broker.backup.folder import Backup
 from tidepool.broker.backup.old_folders import (
     UNREADABLE,
     cannot_read,
     has_vault,
     opened_vault,
     stop_unless_damage,
+    was_restored_beside,
 )
 from tidepool.broker.core.accounts.storage import LOST_JOBS
 from tidepool.broker.core.jobs.records import SUBMISSION_COUNTER
 from tidepool.broker.core.recovery.acceptance import LOST
 from tidepool.broker.core.recovery.merging import merge
-from tidepool.broker.core.schema import LedgerRows, SkippedNumbers, Table
+from tidepool.broker.core.schema import Appointment, LedgerRows, SkippedNumbers, Table
 from tidepool.broker.ledger import cold
 from tidepool.broker.ledger.checksum import position, terms
 from tidepool.broker.ledger.interface import Record
-from tidepool.broker.replication.lineage import has, last_write
+from tidepool.broker.replication.lineage import has, is_idle, last_write
 from tidepool.broker.replication.process import EtcdUnfit
 from tidepool.broker.replication.storage import Storage, set_aside_name
 from tidepool.broker.room import NoRoom
@@ -44,6 +46,7 @@ _PASSED_OVER = (SUBMISSION_COUNTER, LOST_JOBS)
 class OldLedger(NamedTuple):
     folder: Path | None  # None for the backup's own
     records: list[Record]
+    is_idle: bool = False  # it has taken no work since it was founded without some broker
 
 
 @dataclass
@@ -53,9 +56,12 @@ class Rolled:
     owed: list[Revocation] = field(default_factory=list)  # made in other ledgers, and to be repeated
     used_sequence: int = 0  # by any ledger that was read
     warnings: list[str] = field(default_factory=list)
+    rehearsals: list[Path] = field(default_factory=list)  # of which nothing counts
+    has_a_disks_word: bool = False  # some broker's own ledger has all of the backup
 
 
-async def roll_forward(backup: list[Record], folders: Sequence[Path], scratch: Path) -> Rolled:
+async def roll_forward(taken: Backup, folders: Sequence[Path], scratch: Path) -> Rolled:
+    backup = taken.records
     rolled, sound = Rolled(backup), [OldLedger(None, backup)]
     for folder in folders:
         for records in await _ledgers_in(folder, scratch, rolled.warnings):
@@ -66,10 +72,15 @@ async def roll_forward(backup: list[Record], folders: Sequence[Path], scratch: P
             rolled.used_sequence = max(
                 rolled.used_sequence, position(records), LedgerRows(own).floors().sequence
             )
+            if _awaits_a_controller(own) and was_restored_beside(folder, taken):
+                rolled.rehearsals.append(folder)
+                rolled.warnings.append(f"{folder} is from a rehearsal of a restore, and is left.")
+                continue
+            rolled.has_a_disks_word |= has(records, last_write(backup))
             if has(backup, last_write(records)):
                 continue
             try:
-                sound.append(OldLedger(folder, await _with_cold_files(records, folders)))
+                sound.append(OldLedger(folder, await _with_cold_files(records, folders), is_idle(records)))
             except UNREADABLE:
                 rolled.owed += _logged_in(own, Table.REVOCATION)
                 rolled.warnings.append(
@@ -94,8 +105,12 @@ def _tips(ledgers: list[OldLedger]) -> list[OldLedger]:
 
 
 def _join(rolled: Rolled, tips: list[OldLedger]) -> None:
-    """Begins from one that has all of the backup, which `rolled` holds."""
-    heirs = [each for each in tips if has(each.records, last_write(rolled.records))] or tips
+    """Begins from one that has all of the backup, which `rolled` holds, and of those from the last in use.
+
+    A merge takes back nothing of the ledger that it begins from.
+    """
+    heirs = [each for each in tips if has(each.records, last_write(rolled.records))] or list(tips)
+    heirs.sort(key=_recency, reverse=True)
     base = next((each for each in heirs if all(_can_take(each.records, x.records) for x in heirs)), heirs[0])
     rolled.records, rolled.folders = base.records, [base.folder] if base.folder else []
     for other in (each for each in tips if each is not base):
@@ -106,6 +121,18 @@ def _join(rolled: Rolled, tips: list[OldLedger]) -> None:
             continue
         rolled.records = _merged(rolled.records, other.records)
         rolled.folders += [other.folder] if other.folder else []
+
+
+def _recency(ledger: OldLedger) -> tuple[bool, int, int]:
+    was_in_use = not (ledger.is_idle or _awaits_a_controller(ledger.records))
+    return was_in_use, LedgerRows(ledger.records).floors().sequence, _last_id(ledger.records)
+
+
+def _awaits_a_controller(records: list[Record]) -> bool:
+    """Since it was restored or recovered."""
+    rows = LedgerRows(records)
+    generations = (each.generation for _, each in rows.rows(Table.POSTING, Appointment))
+    return bool(floor := rows.floors().generation) and all(each <= floor for each in generations)
 
 
 def _can_take(ours: list[Record], theirs: list[Record]) -> bool:

@@ -129,11 +129,13 @@ async def _restore(
     revokes_tokens: bool,
 ) -> Summary:
     await _read_whole(source, backup, inventory)
-    keys = carried_over(backup.pool_keys, latest_keys(salvage, backup))
-    layout, signer = Layout(path), Signer(*keys.secrets)
+    layout = Layout(path)
     write_key(path, backup.key)
     vault = Disk(layout.data / "vault")
-    rolled = await roll_forward(backup.records, salvage, layout.data)
+    rolled = await roll_forward(backup, salvage, layout.data)
+    salvage = [each for each in salvage if each not in rolled.rehearsals]
+    keys = carried_over(backup.pool_keys, latest_keys(salvage, backup))
+    signer = Signer(*keys.secrets)
     vaults = readable_vaults(salvage, rolled.warnings)
     await require_stopped(rolled.records)
     others = [broker for broker in _brokers_in(rolled.records) if broker.name != backup.broker.name]
@@ -153,9 +155,12 @@ async def _restore(
         records, summary = await account_for_files(
             records, vault.directory, replace(backup, pool_keys=keys), inventory
         )
-        warnings = [*rolled.warnings, *summary.warnings]
-        summary = replace(summary, unsalvaged=missed, rolled_from=rolled.folders, warnings=warnings)
-    records, token = _with_new_token(records, signer, revokes_tokens, rolled.owed)
+        summary = replace(summary, unsalvaged=missed, rolled_from=rolled.folders)
+    suspends = not (rolled.has_a_disks_word or revokes_tokens)
+    summary = replace(summary, warnings=[*rolled.warnings, *summary.warnings], suspends_tokens=suspends)
+    records, token = _with_new_token(
+        records, signer, revokes_tokens, rolled.owed, has_old_ledger=rolled.has_a_disks_word
+    )
     create(Storage(layout.data).sqlite, with_checksum(records))
     write_file(layout.settings, backup.settings.encode(), 0o644)
     retired = tuple(broker.name for broker in others)
@@ -329,9 +334,18 @@ def _recovered(
 
 
 def _with_new_token(
-    records: list[Record], signer: Signer, revokes_others: bool, owed: Sequence[Revocation] = ()
+    records: list[Record],
+    signer: Signer,
+    revokes_others: bool,
+    owed: Sequence[Revocation] = (),
+    *,
+    has_old_ledger: bool = True,
 ) -> tuple[list[Record], str]:
     core = (editor := LedgerEditor(records, signer)).core
+    if has_old_ledger:
+        core.trust.note_old_ledger()
+    elif not revokes_others:
+        core.trust.suspend_tokens()
     core.trust.issue_admin_token()
     core.trust.repeat_lost(list(owed))  # only now, as they may revoke every other administrator
     if revokes_others:

@@ -17,6 +17,7 @@ class Summary(Struct, frozen=True):
     unexported: list[str] = []  # jobs that are over, whose checkpoints were still only on hosts
     rolled_from: list[Path] = []  # the old folders whose ledgers were later than the backup
     warnings: list[str] = []
+    suspends_tokens: bool = False  # for want of an old ledger, which would have had every revocation
 
 
 def summarise(backup: Backup, inventory: Inventory, reader: Reader) -> Summary:

@@ -80,7 +80,7 @@ class BrokerCore:
         clock = self._clock = Clock(now, wall)
         outbox = self._outbox = Outbox(ledger, term, signer, clock)
         audit = self.audit = Audit(ledger, outbox, clock)
-        tokens = Tokens(ledger, outbox, audit, clock)
+        tokens = self.tokens = Tokens(ledger, outbox, audit, clock)
         groups = self.groups = Groups(ledger, outbox, audit, queue.set_group_shares)
         accounts = self.accounts = Accounts(
             ledger,
@@ -134,11 +134,11 @@ class BrokerCore:
         )
         self.editor = Editor(outbox, jobs, histories, directory, old_brokers)
         witnesses = Witnesses(ledger, outbox, members, directory, assignments, clock)
-        unheard = self.unheard = UnheardHosts(ledger, outbox, members, self.control)
-        self.merged = frozenset(ledger.raw(Table.MERGED))
         lost_saves = self.lost_saves = LostSaves(outbox, jobs, histories, directory, signer)
+        unheard = self.unheard = UnheardHosts(ledger, outbox, members, self.control, lost_saves)
+        self.merged = frozenset(ledger.raw(Table.MERGED))
         trust = self.trust = LedgerTrust(
-            outbox, accounts, members, self.control, witnesses, unheard, lost_saves, signer, clock
+            outbox, tokens, accounts, members, self.control, witnesses, unheard, lost_saves, signer, clock
         )
         self.labels = Labels(jobs, lost_saves, exports)
         self.lost_files = LostFiles(outbox, jobs)

@@ -42,7 +42,7 @@ class Table(StrEnum):
     MERGED = "merged"  # a set-aside ledger's name, or the counter/number of what came back from one: True
     TWIN = "twin"  # job id/hash of its output and results in a merged ledger: the job that has those now
     GIVEN_UP = "given-up"  # a broker that a cold start went on without, until the roster says so: True
-    UNHEARD = "unheard"  # a host that may have a save which the ledger has lost: True
+    UNHEARD = "unheard"  # a host that may have a lost save: True, or since when its notes of ends are needed
     JOINS = "joins"  # True, while every broker logs the joining of hosts
     LEVEL = "level"  # the `Level` that every broker is known to understand
     UNVOUCHED = "unvouched"  # True, if every server has restarted since the last job was taken
@@ -52,6 +52,7 @@ class Table(StrEnum):
     GROUP = "group"  # group: its shares, unless they are 1
     AUDIT = "audit"  # its number: a page of the audit log
     DEMOTED = "demoted"  # the hash of an administrator's token with no rights: `Floors.sequence`, or -1
+    SUSPENDED = "suspended"  # the hash of a token from before a restore: whether its client is awaited
     CALLER = "caller"  # user/caller: LastChange
     JOIN = "join"  # a join token's hash: JoinGrant
     UNUSED = "unused"  # the hash of a server's join token that has admitted nobody yet: True
@@ -121,6 +122,8 @@ class Review(Struct, frozen=True):
     has_new_token: bool = False  # the user admin has been given one
     lacks_saves: bool = False  # some controller has not listed its jobs' latest saves
     lacks_lists: bool = False  # nor even those that it had written to its disk
+    has_old_ledger: bool = False  # it was restored from a broker's own, which knew of every end
+    listed: tuple[str, ...] = ()  # the campuses whose controllers had their lists
     saw_lost_write: bool = False  # some controller has the stamp of a write that the ledger lacks
     lists_until: dict[str, float] = {}  # `SiteHello.listed_until`, by campus
     shown_early: dict[str, int] = {}  # as `shown_by_admin`, by the hash of a token that may prove revoked

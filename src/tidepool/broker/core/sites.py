@@ -214,6 +214,8 @@ class Sites:
                 self.witness(item.stamp)
                 for job, epoch in () if self._outbox.halt else item.ends.items():
                     self._lost_saves.note_seen_to_end(job, epoch)
+                if item.ends_since and not self._outbox.halt:
+                    self._trust.hear_notes(campus, *item.ends_since)
             case Stranger():
                 self.witness(item.stamp)
                 self.readmit(Member(item.host, Role.HOST, campus, item.lab))

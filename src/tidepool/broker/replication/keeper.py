@@ -206,7 +206,7 @@ class Keeper:
     async def _take_seat(self, cluster: Cluster, me: Member) -> None:
         await self._draw_level(cluster)  # with what was written while it was held back
         await self._audit.scrub()  # etcd sent it a copy of its leader's file, with any damage in that
-        self._storage.may_vote(await _id_of(cluster))
+        self._storage.may_vote(await _id_of(cluster), me.id)
         await cluster.take_seat(self._me, self._folder.name)
         while me in await cluster.members_or([me]):  # it is listed as a learner
             try:

@@ -60,6 +60,11 @@ def halted_after(records: list[Record]) -> Write | None:
     return min(filter(None, (last_believed(held), _idle_since(records))), key=lambda write: write[1])
 
 
+def is_idle(records: list[Record]) -> bool:
+    """Whether it has only kept its books since it was founded."""
+    return _idle_since(records) is not None
+
+
 def has_diverged(records: list[Record], other: list[Record]) -> bool:
     """Whether it has taken work that the other lacks. Then it cannot give way, but can take in its jobs."""
     return (idle_since := _idle_since(records)) is None or not has(other, idle_since)

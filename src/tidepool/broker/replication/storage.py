@@ -3,7 +3,7 @@
 format          the version of all this
 ledger.sqlite   a lone broker's ledger, and `ledger.sqlite.spare` its second copy
 etcd/           the member's data; with a file `learner` in it until the member may vote, or once it is
-                found damaged, `unpromoted` until it is known to vote, and files `generation` and `cluster`
+                found damaged, `unpromoted` with its id until it votes, and files `generation` and `cluster`
 etcd/spare/     the same ledger in SQLite, named after its generation, while the pool has no other broker
 salvaged        the furthest ledger read from either, kept until a new generation has it on two disks
 set-aside-*     as `salvaged`, but with a write that the running ledger lacks, and kept until it has that;
@@ -158,7 +158,9 @@ class Storage:
         write_file(self._unpromoted, b"")
         write_file(self._generation, b"%d" % generation)
 
-    def may_vote(self, cluster_id: int) -> None:
+    def may_vote(self, cluster_id: int, learner_id: int | None = None) -> None:
+        if learner_id is not None:
+            write_file(self._unpromoted, b"%d" % learner_id)
         write_file(self._cluster, b"%d" % cluster_id)
         self._learner.unlink()
         sync_directory(self.etcd)
@@ -257,7 +259,7 @@ class Storage:
                 raise
             except MemberHasNoVote:  # one that a write had counted on would know of its promotion
                 log.info("This broker's member had no vote when it stopped, so no write depends on its disk")
-                self.never_voted = self._unpromoted.exists()  # or else it was removed
+                self.never_voted = await asyncio.to_thread(self._was_never_promoted)
                 return None
             except LedgerDamaged as damage:
                 log.warning("The ledger in %s is damaged: %s", self.etcd, damage)
@@ -268,6 +270,15 @@ class Storage:
                 await self._require_etcd_to_work()  # nor a sound one, for want of a program
         self.on_damage("its member of the ledger was damaged, and counted as an empty disk")
         return None
+
+    def _was_never_promoted(self) -> bool:
+        """Of one with no vote. Its broker may have frozen as it was promoted, so its log decides."""
+        try:
+            removal = _removal_of(int(self._unpromoted.read_bytes()))
+            logs = list(self.etcd.glob("member/wal/*.wal"))
+            return bool(logs) and not any(removal in each.read_bytes() for each in logs)
+        except (OSError, ValueError):
+            return False
 
     async def _require_etcd_to_work(self) -> None:
         shutil.rmtree(empty := self.directory / "empty", ignore_errors=True)
@@ -343,6 +354,12 @@ def seated_in(data: Path) -> set[str]:
     with suppress(FileNotFoundError, ValueError):
         return set(msgspec.msgpack.decode(read_file(data / _SALVAGED), type=Salvage).disk.seats.values())
     return set()
+
+
+def _removal_of(member_id: int) -> bytes:
+    """As raft logs it, in protobuf: a change of type 1, and the member's random id."""
+    groups = [member_id >> shift & 0x7F for shift in range(0, member_id.bit_length(), 7)]
+    return b"\x10\x01\x18" + bytes([*(each | 0x80 for each in groups[:-1]), groups[-1]])
 
 
 def _write(path: Path, salvage: Salvage) -> None:

@@ -4,12 +4,14 @@ import asyncio
 import fcntl
 import logging
 import os
+import re
 import signal
 import socket
 import struct
 import subprocess
 import tempfile
 import time
+from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from math import inf
 from pathlib import Path
@@ -17,6 +19,7 @@ from pathlib import Path
 from tidepool.model.fleet import WAKE_ON_LAN
 from tidepool.model.hardware import MAX_CARDS
 from tidepool.model.host_messages import WATCH_SECONDS, Sleeper, WakeHosts
+from tidepool.model.ids import NAME_PATTERN, LabName
 from tidepool.tasks import in_thread
 
 log = logging.getLogger(__name__)
@@ -43,9 +46,12 @@ def own_cards() -> tuple[str, ...]:
 
 
 class Caller:
-    def __init__(self, source_ip: str | None, *, runs_commands: bool) -> None:
+    def __init__(
+        self, source_ip: str | None, *, ask_broker: Callable[[LabName], Awaitable[str]] | None
+    ) -> None:
+        """Orders pass through a controller, so a command runs only if `ask_broker` gives the same."""
         self._source_ip = source_ip
-        self._runs_commands = runs_commands
+        self._ask_broker = ask_broker
         self._watches_until = -inf
 
     @property
@@ -55,18 +61,28 @@ class Caller:
 
     async def obey(self, order: WakeHosts) -> None:
         self._watches_until = time.monotonic() + WATCH_SECONDS
-        await asyncio.gather(*(self._wake(order, sleeper) for sleeper in order.hosts))
+        is_built_in = order.command.strip().lower() == WAKE_ON_LAN
+        refusal = "" if is_built_in or not order.hosts else await self._why_not_run(order)
+        await asyncio.gather(*(self._wake(order, each, is_built_in, refusal) for each in order.hosts))
 
-    async def _wake(self, order: WakeHosts, sleeper: Sleeper) -> None:
+    async def _why_not_run(self, order: WakeHosts) -> str:
+        if self._ask_broker is None:
+            return "this host has `run_wake_command = false`"
+        if not all(_is_plain(each) for each in order.hosts):
+            return "the order has a name or a card that no host can have"
+        is_confirmed = order.command and await self._ask_broker(order.lab) == order.command
+        return "" if is_confirmed else "no broker confirms that wake_command"
+
+    async def _wake(self, order: WakeHosts, sleeper: Sleeper, is_built_in: bool, refusal: str) -> None:
         log.info("Waking %s", sleeper.name)
         try:
-            if order.command.strip().lower() == WAKE_ON_LAN:
+            if refusal:
+                raise ValueError(refusal)
+            if is_built_in:
                 self._broadcast(sleeper)
-            elif self._runs_commands:
+            else:
                 with tempfile.TemporaryFile() as errors:
                     await _run(order, sleeper, errors.fileno())
-            else:
-                raise ValueError("this host has `run_wake_command = false`")
         except (OSError, ValueError) as error:
             log.warning("Could not wake %s: %s", sleeper.name, error)
 
@@ -79,6 +95,11 @@ class Caller:
             for card in sleeper.cards:
                 packet = b"\xff" * 6 + bytes.fromhex(card.replace(":", "")) * 16
                 sender.sendto(packet, ("<broadcast>", _DISCARD_PORT))
+
+
+def _is_plain(sleeper: Sleeper) -> bool:
+    """A command may well pass them to `ssh`, where they would be options or code."""
+    return all(re.match(NAME_PATTERN, each.replace(":", "")) for each in (sleeper.name, *sleeper.cards))
 
 
 async def _run(order: WakeHosts, sleeper: Sleeper, errors: int) -> None:

@@ -270,7 +270,9 @@ class ControllerLink:
 
     def _greet(self, line: Line) -> asyncio.Task[TurnAway]:
         self._idle.clear()
-        hello = replace(self._host.hello(), ends=self._memory.known.ends)
+        hello = replace(
+            self._host.hello(), ends=self._memory.known.ends, ends_since=self._memory.known.ends_since
+        )
         own_address = join_address(line.channel.own_ip, hello.port)
         line.channel.send(replace(hello, brokers=tuple(self.brokers()), own_address=own_address))
         self._greeted[line] = Pulse(

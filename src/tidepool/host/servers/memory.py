@@ -33,6 +33,8 @@ class Known(Struct, frozen=True):
     brokers: tuple[Address, ...] = ()
     saves: dict[JobId, CommittedSave] = {}  # for a ledger that loses them; written at once
     ends: dict[JobId, int] = {}  # likewise, the epochs in which the latest saved jobs ended
+    ends_noted_at: tuple[int, ...] = ()  # the sequence of its stamp at each, but for those that 0.6.0 noted
+    ends_since: int = 0  # the sequence from which it lacks no end that it saw
 
 
 class Memory:
@@ -46,14 +48,17 @@ class Memory:
 
     def witness(self, stamp: Stamp) -> None:
         if self.known.stamp is None or stamp.sequence > self.known.stamp.sequence:
-            self.known = replace(self.known, stamp=stamp)
+            self.known = replace(self.known, stamp=stamp, ends_since=self.known.ends_since or stamp.sequence)
             self._changed.set()
 
     def note_end(self, record: JobRecord) -> None:
         has_ended = record.saved and record.state in (JobState.SUCCEEDED, JobState.FAILED)
         if has_ended and self.known.ends.get(record.id) != record.epoch:
             ends = [*self.known.ends.items(), (record.id, record.epoch)]
-            self.known = replace(self.known, ends=dict(ends[-KEPT_ENDS:]))
+            noted_at = (*self.known.ends_noted_at, self.known.stamp.sequence if self.known.stamp else 0)
+            since = max([self.known.ends_since, *(each + 1 for each in noted_at[:-KEPT_ENDS])])
+            kept = dict(ends[-KEPT_ENDS:])
+            self.known = replace(self.known, ends=kept, ends_noted_at=noted_at[-KEPT_ENDS:], ends_since=since)
             self._changed.set()
 
     def accept(self, welcome: Welcome) -> bool:

@@ -129,7 +129,7 @@ class Members:
                 "This pool does not know that join token, or it was revoked. "
                 "Ask an administrator for a new one.",
             )
-        self._issued.refuse_if_expired(digest, "That join token")
+        self._issued.require_in_force(digest, "That join token")
         return grant
 
     def revoke_join_token(self, token: str) -> None:
@@ -141,6 +141,10 @@ class Members:
                 "another pool's, or was revoked long ago.",
             )
         self.revoke_join_digest(digest)
+
+    def suspend_join_tokens(self) -> None:
+        for digest in self._grants:
+            self._issued.suspend(digest)
 
     def revoke_join_tokens(self) -> None:
         for digest in list(self._grants):

@@ -72,7 +72,7 @@ class Accounts:
                 Code.UNAUTHENTICATED,
                 "This pool does not know your token, or it was revoked. Ask an administrator for a new one.",
             )
-        self._issued.refuse_if_expired(digest, "Your token", ", or use `tidepool login`")
+        self._issued.require_in_force(digest, "Your token", ", or use `tidepool login`")
         return replace(self._accounts[user], admin=False) if digest in self._demoted else self._accounts[user]
 
     def may_report_revocations(self, token: str) -> bool:
@@ -110,6 +110,12 @@ class Accounts:
                 self._demoted[digest] = era
                 self._outbox.put(Table.DEMOTED.key(digest), era)
         self.keep_an_admin()
+
+    def suspend_tokens(self) -> None:
+        """Until the client of each one that could revoke has been heard."""
+        for digest in self._bearers:
+            could_revoke = self.is_an_administrators(digest) and digest not in self._demoted
+            self._issued.suspend(digest, is_awaited=could_revoke)
 
     def note_acceptance(self) -> None:
         self._audit.record(
@@ -288,6 +294,7 @@ class Accounts:
         for digest in list(self._bearers):
             self._outbox.boundary()
             self._drop_token(digest)
+        self._issued.reinstate(even_if_unheard=True)
         self.set_user(UserRequest(ADMIN, admin=True))
         self._store_token(ADMIN, hash_token(admin_token))
 

@@ -19,7 +19,7 @@ from tidepool.broker.core.schema import Kept, LedgerRows, Table
 from tidepool.broker.core.settings import Clock
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import Digest, JobId, UserName, task_of
-from tidepool.model.job import FINAL_STATES, JobRecord, JobState, WantedExport
+from tidepool.model.job import FINAL_STATES, JobRecord, JobState, Saved, WantedExport
 from tidepool.model.site_messages import Exported
 from tidepool.model.spec import Bundle, Origin
 from tidepool.model.views import Affected, CheckpointPage, CheckpointView
@@ -124,6 +124,10 @@ class Exports:
         kept = self._kept.get(job)
         return kept.origin.bundle if kept and kept.origin else None
 
+    def lacks_files(self, job: JobId) -> bool:
+        """Whether its checkpoint would still be kept, had it reached the vault."""
+        return job in self._kept and not self._kept[job].origin
+
     def of_stopped_jobs(self) -> list[JobId]:
         """Those that the vault still waits for."""
         records = (self._storage.record(job) for job, kept in self._kept.items() if not kept.origin)
@@ -174,13 +178,15 @@ class Exports:
         self._storage.close_exports(record.id)
         return replace(record, version=record.version + 1, export=None)
 
-    def take_salvaged(self, family: Family, record: JobRecord, bundle: Bundle, upload: int) -> None:
+    def take_salvaged(
+        self, family: Family, record: JobRecord, saved: Saved, bundle: Bundle, upload: int
+    ) -> None:
         """The saved checkpoint's files, which may be its only copy, as the job may have stopped since."""
-        assert record.saved is not None
         self._outbox.boundary()
         self._storage.take_salvaged(record.user, bundle, upload)
+        end = saved.end
         origin = Origin(
-            bundle, record.saved.checkpoint.number, record.saved.end is not None, record.saved.platform
+            bundle, saved.checkpoint.number, end is not None, saved.platform, end and end.own_code
         )
         self._store(record.id, Kept(record.user, self._hour + WEEK_HOURS, origin))
         if record.export:

@@ -9,6 +9,7 @@ from msgspec import Struct
 from tidepool.broker.core.jobs.exports import Exports
 from tidepool.broker.core.jobs.records import Jobs
 from tidepool.broker.core.recovery.lost_saves import LostSaves
+from tidepool.broker.signer import with_its_platform
 from tidepool.model.ids import CampusName, Digest, JobId, UserName
 from tidepool.model.job import CommittedSave, JobRecord
 from tidepool.model.spec import Bundle
@@ -39,8 +40,10 @@ class Labels:
 
     def is_wanted(self, label: Label, uploader: UserName) -> bool:
         found, checkpoint = self._jobs.find(label.job), label.save.saved.checkpoint
-        if found is None or found[1].is_settled or found[1].user != uploader:
+        if found is None or found[1].user != uploader:
             return False
+        if found[1].is_settled:  # an earlier restore may have given up on it
+            return found[1].checkpoint == checkpoint and self._exports.lacks_files(label.job)
         return found[1].checkpoint == checkpoint or found[1].may_have_lost(checkpoint)
 
     def take_back(self, label: Label, upload: int) -> None:
@@ -48,4 +51,5 @@ class Labels:
         self._lost_saves.take_back(label.job, label.save, [], label.campus)
         found = self._jobs.find(label.job)
         if found and found[1].resumable == label.save.saved.checkpoint:
-            self._exports.take_salvaged(*found, label.bundle, upload)
+            saved = with_its_platform(label.save).saved  # a cancellation that was repeated names none
+            self._exports.take_salvaged(*found, saved, label.bundle, upload)

@@ -45,6 +45,11 @@ HAS_ENDED = (
     "`tidepool release` goes on from that, and replaces the later output."
 )
 SIBLINGS_LOOKED_AT = 100
+MAY_HAVE_ENDED = (
+    "the pool went back to an earlier ledger, and no controller or host can say whether this job has ended "
+    "since. If it had not, run `tidepool release`, and it goes on from its last save."
+)
+UNWITNESSED_COUNTER = "unwitnessed"  # /CAMPUS: the latest era in which nobody knew all of its jobs' ends
 LISTED_COUNTER = "listed"  # the latest era in which the controllers listed every saved job that was not over
 LISTED_UNTIL_COUNTER = "listed-until"  # or each that was saved by this millisecond, as /ERA/CAMPUS says
 
@@ -108,6 +113,22 @@ class LostSaves:
         for counter, value in ({LISTED_COUNTER: self._era} if are_current else marks).items():
             self._outbox.boundary()
             self._outbox.skip(counter, value - self._outbox.last_issued(counter))
+
+    def hold_unwitnessed(self, campus: CampusName) -> None:
+        """Its controller's list is lost, and so are some host's notes. Any copy may be an outlived one."""
+        if self._is_unwitnessed(campus):
+            return
+        for family, old in filter(None, map(self._jobs.find, list(self._jobs.on_campus[campus]))):
+            goes_on = old.state is not JobState.HELD or old.reason_code == Reason.LATER_SAVE_POSSIBLE
+            is_old = old.checkpoint and old.checkpoint.epoch < self._outbox.floors.epoch
+            if is_old and goes_on and self._is_unlisted(old) and not old.runner:
+                self._outbox.boundary()
+                self._jobs.put(family, old, _as_unwitnessed(old))
+        counter = f"{UNWITNESSED_COUNTER}/{campus}"
+        self._outbox.skip(counter, self._era - self._outbox.last_issued(counter))
+
+    def _is_unwitnessed(self, campus: CampusName) -> bool:
+        return self._outbox.last_issued(f"{UNWITNESSED_COUNTER}/{campus}") == self._era
 
     def _until(self, campus: CampusName) -> str:
         return f"{LISTED_UNTIL_COUNTER}/{self._era}/{campus}"
@@ -175,6 +196,8 @@ class LostSaves:
             new = _as_ended(new)
         elif submission.has_read_lost_results(new):
             new = transitions.held(new, transitions.read_lost_results(read), code=Reason.LEDGER_RECOVERED)
+        elif self._is_unlisted(old) and self._is_unwitnessed(old.campus or campus) and not old.has_lost_end:
+            new = _as_unwitnessed(new)
         elif old.state is JobState.HELD and not old.waits_for_a_copy:
             new = replace(new, version=old.version + 1)
         else:
@@ -248,6 +271,10 @@ def _as_ended(record: JobRecord) -> JobRecord:
     """No host's note of that end is news any more, so none undoes a release."""
     held = transitions.held(record, HAS_ENDED, code=Reason.LEDGER_RECOVERED)
     return replace(held, has_lost_end=True, ended_epoch=record.last_epoch // EPOCHS_PER_ERA * EPOCHS_PER_ERA)
+
+
+def _as_unwitnessed(record: JobRecord) -> JobRecord:
+    return transitions.held(record, MAY_HAVE_ENDED, code=Reason.LEDGER_RECOVERED)
 
 
 def _epoch(save: CommittedSave) -> int:

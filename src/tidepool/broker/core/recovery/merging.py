@@ -36,7 +36,7 @@ from tidepool.broker.core.schema import (
     Table,
 )
 from tidepool.broker.signer import Signer
-from tidepool.model.ids import JobId, UserName, submission_of
+from tidepool.model.ids import JobId, UserName, submission_of, task_of
 from tidepool.model.job import FINAL_STATES, JobRecord, JobState, Output
 from tidepool.model.reasons import Reason
 from tidepool.model.revocations import Revocation, Revoked
@@ -160,8 +160,14 @@ class _Merger:
         ours, theirs = self._our_jobs.submission(number), self._their_jobs.submission(number)
         if not (ours and theirs and (ours.user, ours.at) == (theirs.user, theirs.at)):
             return
-        if ours.is_waiting or ours.gathered != theirs.gathered:  # it may not read the same here
+        if ours.is_waiting and self._their_jobs.is_over(number) and self._has_the_same_parents(theirs):
+            rest = JobState.QUEUED if ours.held_for else ours.rest
+            ours = replace(ours, is_waiting=False, gathered=theirs.gathered, held_for=None, rest=rest)
+            started: Writes = {Table.SUBMISSION.key(str(number)): _encode(ours)}
+        elif ours.is_waiting or ours.gathered != theirs.gathered:  # it may not read the same here
             return
+        else:
+            started = {}
         our_rows, rows = self._our_jobs.rows(number), self._their_jobs.rows(number)
         records = self._our_jobs.records(number)
         for task, later in self._their_jobs.records(number).items():
@@ -181,7 +187,21 @@ class _Merger:
                 version = max(later.version, record.version if record else self._floors.version) + 1
                 ended = replace(later, version=version, export=None)
                 yield self._unpack(number)
-                yield {Table.JOB.key(later.id): _encode(ended), key: history, **kept}
+                yield {Table.JOB.key(later.id): _encode(ended), key: history, **kept, **started}
+
+    def _has_the_same_parents(self, theirs: Submission) -> bool:
+        """Whether all that it waited for there has succeeded here too, by now, and with the same results."""
+        for name in theirs.spec.parents:
+            number = int(submission_of(name))
+            here, there = self._our_jobs.records(number), self._their_jobs.records(number)
+            for task in [task_of(name)] if "." in name else self._their_jobs.tasks(number) | set(here) or [0]:
+                record, other = here.get(task), there.get(task)
+                if not (other and other.state is JobState.SUCCEEDED):
+                    return False
+                is_same = record and (record.state, record.results) == (other.state, other.results)
+                if not (is_same or other.id in self._ended):
+                    return False
+        return not theirs.is_waiting
 
     def _kept(self, record: JobRecord, job: JobId) -> Writes:
         """Gives `job` that record's last checkpoint, if the other ledger has it in the vault."""

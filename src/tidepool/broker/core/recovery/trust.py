@@ -5,6 +5,7 @@
 | Any start from disk | Its controllers and most of its hosts have shown their stamps | Changes to jobs |
 | A start from a copy of a folder | An administrator has it recovered | Everything |
 | A restore or a recovery | Every controller has shown the revocations it lost | All but a new admin token |
+| A restore with no old ledger | Each administrator's old client has shown its stamp | Older tokens |
 """
 
 from collections import Counter
@@ -18,6 +19,7 @@ from msgspec.structs import replace
 
 from tidepool.broker.core.accounts.members import Members
 from tidepool.broker.core.accounts.storage import SERIES_COUNTER, UPLOAD_COUNTER
+from tidepool.broker.core.accounts.tokens import Tokens
 from tidepool.broker.core.accounts.users import Accounts
 from tidepool.broker.core.jobs.control import Control
 from tidepool.broker.core.jobs.records import SUBMISSION_COUNTER
@@ -97,8 +99,10 @@ def review_of(
         last_revocation_in(ledger), sequence if is_logged else None, skipped=_skipped_in(ledger)
     )
     members = (each for _, each in ledger.rows(Table.MEMBER, Member) if not each.revoked)
-    awaited = {each.name for each in members if each.role is Role.SITE}.difference(review.heard)
-    review = replace(review, awaited=tuple(sorted(awaited)), is_after_halt=is_after_halt, has_new_token=False)
+    awaited = tuple(sorted(each.name for each in members if each.role is Role.SITE))
+    # What controllers told an unfinished review was of the era before, and they may have heard more since.
+    review = replace(review, heard=(), awaited=awaited, is_covered=False, wants_admin=False, listed=())
+    review = replace(review, is_after_halt=is_after_halt, has_new_token=False)
     return {_KEY: msgspec.msgpack.encode(Doubt(review=review))}
 
 
@@ -131,6 +135,7 @@ class LedgerTrust:
     def __init__(
         self,
         outbox: Outbox,
+        tokens: Tokens,
         accounts: Accounts,
         members: Members,
         control: Control,
@@ -141,6 +146,7 @@ class LedgerTrust:
         clock: Clock,
     ) -> None:
         self._outbox = outbox
+        self._tokens = tokens
         self._accounts = accounts
         self._members = members
         self._control = control
@@ -249,6 +255,13 @@ class LedgerTrust:
                 review = replace(review, lacks_saves=True, lacks_lists=True)
             elif name not in doubt.review.heard and hello.was_away:
                 review = replace(review, lacks_saves=True)
+            if (
+                member
+                and name not in doubt.review.heard
+                and not lacks_list
+                and self._saw_the_end(review, stamp)
+            ):
+                review = replace(review, listed=(*review.listed, member.campus))
             doubt = replace(doubt, review=review)
         self._settle(doubt)
 
@@ -265,6 +278,10 @@ class LedgerTrust:
         if (review := self._outbox.doubt.review) and not review.has_new_token and not self._outbox.halt:
             self._accounts.demote_admin_tokens()
             self._settle(replace(self._outbox.doubt, review=replace(review, has_new_token=True)))
+
+    def suspend_tokens(self) -> None:
+        self._accounts.suspend_tokens()
+        self._members.suspend_join_tokens()
 
     def revoke_all_tokens(self) -> None:
         """All but the review's own. Logging thousands would push the lost revocations out of the log."""
@@ -287,6 +304,13 @@ class LedgerTrust:
             if (review := doubt.review) and number > review.shown_early.get(digest, 0):
                 review = replace(review, shown_early=review.shown_early | {digest: number})
                 self._settle(replace(doubt, review=review))
+        if self._accounts.belongs_to_an_administrator(token) and self._is_from_before_recovery(stamp):
+            self._tokens.note_heard(hash_token(token))
+        self._end_suspension()
+
+    def _end_suspension(self) -> None:
+        if not (self.is_grave or self._outbox.halt):
+            self._tokens.reinstate()
 
     def _within_lost_eras(self, number: int) -> int:
         """A client's count is not signed. One `accept` must answer any that it could name."""
@@ -325,12 +349,20 @@ class LedgerTrust:
             self._hosts.hear(names, self._clock.now)
         self._witnesses.record([campus])
 
+    def hear_notes(self, campus: CampusName, host: HostName, since: int) -> None:
+        self._unheard.hear_notes(campus, host, since)
+
+    def note_old_ledger(self) -> None:
+        if review := self._outbox.doubt.review:
+            self._settle(replace(self._outbox.doubt, review=replace(review, has_old_ledger=True)))
+
     def tick(self) -> None:
         if self._outbox.doubt.unwitnessed or self._outbox.doubt.review:
             self._settle(self._outbox.doubt)
         if self._outbox.doubt.review:
             self.issue_admin_token()
             self._accounts.keep_an_admin()
+        self._end_suspension()
         self._unheard.tick()
         self._witnesses.record(self._outbox.routes)
 
@@ -338,6 +370,8 @@ class LedgerTrust:
         """An administrator's word. What no witness has ruled out is guarded against."""
         self.issue_admin_token()
         doubt = self._outbox.doubt
+        if not self._outbox.halt:
+            self._tokens.reinstate(even_if_unheard=True)
         if doubt == Doubt() or self._outbox.halt:
             return
         self._outbox.boundary()
@@ -352,7 +386,7 @@ class LedgerTrust:
             self._outbox.forgo_revocations()
             self._members.revoke_unused_server_tokens()
         elif doubt.review and (doubt.review.lacks_saves or doubt.review.awaited):
-            self._unheard.hold_jobs()
+            self._unheard.hold_jobs(doubt.review)
         self._settle(Doubt())
 
     def accept_recovered(self) -> None:
@@ -394,7 +428,7 @@ class LedgerTrust:
                 review.lists_until, are_current=not review.lacks_saves, saw_lost_write=review.saw_lost_write
             )
         if review.lacks_saves:
-            self._unheard.hold_jobs()
+            self._unheard.hold_jobs(review)
         if review.is_after_halt and not review.wants_admin:  # a running controller had every revocation
             self._accounts.reinstate_admin_tokens()
 
