@@ -30,4 +30,4 @@ That is not the default, as it locks out every user and every lab's disk image. 
 **Kept: suspending them.** Only an administrator's token can revoke, and its client keeps the count. So a restore that reads no old ledger suspends every token and join token until the client of each such token has been heard, which the manual already asks for.
 `broker recover` is the way back if a file is lost. A gap that a client shows opens the review, as before, which covers machines too. Until then a revoked machine is let in, since shutting all out would stop every job.
 
-**Cost.** After such a restore, users wait for that step. A copy of a client file that never saw the last revocation passes for the original. The test is `test_older_tokens_wait_for_word_that_none_was_revoked` in `tests/server/test_repeated_restores.py`.
+**Cost.** After such a restore, users wait for that step. A copy of a client file that never saw the last revocation passes for the original, and an administrator's token from after the backup is not waited for. The last token that is awaited is not itself suspended, since its own word would prove nothing. The test is `test_older_tokens_wait_for_word_that_none_was_revoked` in `tests/server/test_repeated_restores.py`.

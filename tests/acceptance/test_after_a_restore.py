@@ -90,7 +90,10 @@ def test_a_restore_gives_a_revoked_admin_no_rights_and_ends_as_it_says(up, tidep
     world.until(lambda: "were away" in (said := refusal(old)) or not said)
     assert "were away" in refusal(old)
     world.run("brokers", "--wait")
-    assert ("revoked" if is_heard else DEMOTED) in refusal(old)
+    assert ("revoked" if is_heard else "suspended") in refusal(old)
+    if not is_heard:
+        world.run("broker", "recover", world.node(BROKER))
+        world.until(lambda: DEMOTED in refusal(old))
     (new := world.folder / "new.toml").write_text(world.run("token", "user", "bob").stdout)
     assert not refusal(new)
 

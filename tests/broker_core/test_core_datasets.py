@@ -127,6 +127,17 @@ def test_an_administrators_rights_over_datasets_are_her_tokens():
     refused(Code.FORBIDDEN, pool.core.datasets.put, demoted, "planted", DatasetRequest(TWO, "Lab"))
 
 
+def test_no_user_can_put_datasets_fast_enough_to_fill_the_audit_log(monkeypatch):
+    monkeypatch.setattr("tidepool.broker.core.accounts.datasets.PUTS_AT_ONCE", 3)
+    pool = colleagues()
+    for puts in (3, 1):
+        for _ in range(puts):
+            put(pool, "eve", "noise", ONE)
+        refused(Code.OVERLOADED, put, pool, "eve", "noise", ONE)
+        put(pool, "ada", "hers", ONE)
+        pool.wait(60)
+
+
 def test_a_key_gives_its_job_though_the_dataset_has_gone():
     pool = colleagues()
     data = {"it": put(pool, "ada", "ref", ONE, group="lab", campuses=("north",)).bundle}

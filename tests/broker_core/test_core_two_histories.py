@@ -157,7 +157,7 @@ def test_a_merge_brings_back_a_stopped_job_with_its_checkpoint(fate):
     assert not pool.save(job)
     old = pool.ledger.copy()
     pool.end(job, code=1) if fate == "failed" else pool.core.control.cancel("ada", job)
-    pool.core.exports.take_salvaged(*pool.core._jobs.find(job), upload(pool, NEW), 0)
+    pool.core.exports.take_salvaged(*pool.core._jobs.find(job), pool.record(job).saved, upload(pool, NEW), 0)
     theirs, lost = pool.record(job), give_up(pool, old)
     if fate == "cancelled here too":
         pool.core.control.cancel("ada", job)

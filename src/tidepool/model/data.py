@@ -15,6 +15,7 @@ MAX_URL_CHARACTERS = 8_000  # a signed address with a session's token takes abou
 MAX_PREFIX_CHARACTERS = 500
 MAX_ORIGINS = 500
 MAX_DATASETS = 1_000  # of one user
+PUTS_AT_ONCE, SECONDS_A_PUT = 2_000, 60.0  # likewise, or she could fill the audit log
 
 Url: TypeAlias = Annotated[str, Meta(max_length=MAX_URL_CHARACTERS)]
 

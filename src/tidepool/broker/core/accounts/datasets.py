@@ -5,6 +5,7 @@ for as long as the pool has its files, so that those stay bound. See journal/dat
 """
 
 from collections import defaultdict
+from math import inf
 
 from msgspec.structs import replace
 
@@ -20,7 +21,14 @@ from tidepool.broker.core.settings import Clock
 from tidepool.model import limits
 from tidepool.model.access import Act
 from tidepool.model.campuses import Campuses, allows
-from tidepool.model.data import MAX_DATASETS, DatasetList, DatasetRequest, DatasetView
+from tidepool.model.data import (
+    MAX_DATASETS,
+    PUTS_AT_ONCE,
+    SECONDS_A_PUT,
+    DatasetList,
+    DatasetRequest,
+    DatasetView,
+)
 from tidepool.model.errors import Code, Subcode, TidepoolError
 from tidepool.model.ids import Digest, GroupName, UserName
 from tidepool.model.spec import Bundle
@@ -50,6 +58,7 @@ class Datasets:
         self._of_user: defaultdict[UserName, dict[str, Dataset]] = defaultdict(dict)
         self._of_group: defaultdict[GroupName, dict[str, Dataset]] = defaultdict(dict)  # by their keys
         self._of_bundle: defaultdict[Digest, dict[str, Dataset]] = defaultdict(dict)  # likewise
+        self._rested_at: dict[UserName, float] = {}  # when each may again make `PUTS_AT_ONCE`
         self._former: dict[tuple[UserName, Digest], dict[str, Dataset]] = {}  # by their names
         for _, dataset in ledger.rows(Table.DATASET, Dataset):
             self._enter(dataset)
@@ -65,11 +74,17 @@ class Datasets:
             group = self._checked_group(account, name, request)
             if request.bundle.dataset and not campuses:  # a copy
                 campuses = _bound_by(self._meant_by(user, request.bundle), ())
+            rested_at = max(self._rested_at.get(user, -inf), self._clock.now) + SECONDS_A_PUT
+            if rested_at > self._clock.now + PUTS_AT_ONCE * SECONDS_A_PUT:
+                raise TidepoolError(
+                    Code.OVERLOADED, f"After {PUTS_AT_ONCE:,} datasets, you can put only one a minute."
+                )
             self._storage.require_inputs(user, bundle)
             self._storage.charge_again(user, [bundle])
         except TidepoolError:
             self._storage.settle_uploads(user, [bundle])
             raise
+        self._rested_at[user] = rested_at
         self._outbox.boundary()
         number, old = self._outbox.issue(UPLOAD_COUNTER), self._of_user[user].get(name)
         new = Dataset(number, user, name, bundle, self._clock.wall, group, campuses)

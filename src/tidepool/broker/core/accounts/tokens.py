@@ -87,7 +87,7 @@ class Tokens:
                 f"{what} expired on {_date(self.end_of(digest) or 0)}. Ask an administrator for a new one"
                 f"{other_way}.",
             )
-        if digest in self._suspended:
+        if digest in self._suspended and self._awaited != {digest}:  # whose own word would prove nothing
             raise TidepoolError(Code.UNAVAILABLE, self.explain_suspension())
 
     def dated(self, digest: str, view: TokenView) -> TokenView:

@@ -186,7 +186,7 @@ class Exports:
         self._storage.take_salvaged(record.user, bundle, upload)
         end = saved.end
         origin = Origin(
-            bundle, saved.checkpoint.number, end is not None, saved.platform, end and end.own_code
+            bundle, saved.checkpoint.number, end is not None, saved.platform, end.own_code if end else None
         )
         self._store(record.id, Kept(record.user, self._hour + WEEK_HOURS, origin))
         if record.export:
