@@ -24,6 +24,7 @@ Independent testing of that showed a late note holding a job again that its owne
 **Notes can be lost too.** The runner and the holders may all have been wiped, or have seen 200 more ends. So a host now says from which write of the ledger its notes are whole.
 If a campus's list is lost and no old ledger was read, each of its hosts must have them from before the backup. One that does not, or is revoked unheard, leaves the campus's saved and unlisted jobs held, for their owners to release.
 That keeps the attempt below for the case in which the pool cannot know. It costs a `release` of each such job on a campus with an erased lab, a new host, or nodes of 0.6.0.
+At first it held every such job on a real pool, since a controller reports a host just ahead of what it has shown. The leader now reads that first.
 The tests are the last of `test_core_lost_ends.py`, and `tests/host/test_notes_of_ends.py`.
 
 ## Attempt

@@ -4,7 +4,7 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from tests.broker_core.harness import SIGNER, Pool
+from tests.broker_core.harness import OFFER, SIGNER, Pool
 from tests.broker_core.test_core_absent_holders import HOSTS
 from tests.broker_core.test_core_trust import give_back, hello_of, lose_saves
 from tidepool.broker.backup.restore import _recovered
@@ -13,6 +13,7 @@ from tidepool.broker.core.recovery import cancellations
 from tidepool.broker.core.recovery.trust import review_of
 from tidepool.broker.core.schema import LedgerRows, SkippedNumbers
 from tidepool.model import site_messages as site
+from tidepool.model.fleet import HostInfo, HostState
 from tidepool.model.reasons import Reason
 from tidepool.model.views import ReleaseRequest
 
@@ -360,8 +361,8 @@ def test_with_no_list_a_job_goes_on_only_if_every_host_has_its_notes_of_ends(sin
     if not is_copy_late:
         give_back(pool, job, copy)
     for campus, hosts in HOSTS.items():
-        for host in hosts:
-            if (its := since if host == "north-a1" else 1) is not None:
-                pool.say(campus, site.Witness(pool.core.stamp(), ends_since=(host, its)))
-        pool.report(campus, *hosts)
+        notes = [(host, since if host == "north-a1" else 1) for host in hosts]
+        lines = tuple(HostInfo(host, campus, host[:-1], HostState.READY, offer=OFFER) for host in hosts)
+        shown = (site.Witness(pool.core.stamp(), ends_since=each) for each in notes if each[1] is not None)
+        pool.say(campus, site.Directory(lines), *shown)  # in a controller's order
     assert (give_back(pool, job, copy).state == "held") == (since != 1)

@@ -144,7 +144,8 @@ class Sites:
 
     def receive(self, link: LinkId, message: FromCampus) -> None:
         serves = self._outbox.routes.get(message.campus) == (link, message.generation)
-        for item in message.items:
+        # What a host has shown counts before its presence does, which the same message may report first.
+        for item in sorted(message.items, key=lambda each: not isinstance(each, Witness)):
             if link not in self._names or self._outbox.halt:
                 return
             if isinstance(item, Stranger) and item.is_astray:
