@@ -9,4 +9,4 @@ The row now has no key if the pool's has changed.
 
 **`backup encrypt FILE --replace`** with the present file changed nothing and reported success. It is now refused. The code is not `conflict`, for which the command deletes a file that it has just made.
 
-**Tests.** The last of `tests/server/test_repeated_restores.py`, and `tests/acceptance/test_encrypted_backups.py`.
+**Tests.** `test_a_backup_from_before_a_new_key_does_not_bring_its_brokers_key_back` in `tests/server/test_repeated_restores.py`, and `tests/acceptance/test_encrypted_backups.py`.

@@ -13,4 +13,4 @@ A follower remembers what it has heard, so the old leader need not answer when i
 
 **Cost.** After an upgrade from 0.6.0, datasets, edits and the like are refused while a broker is off that no upgraded one has heard.
 
-**Tests.** The last two of `tests/broker_core/test_core_steering.py`.
+**Tests.** `test_nothing_new_enters_the_ledger_while_an_old_broker_may_lead` and the next, in `tests/broker_core/test_core_steering.py`.

@@ -11,4 +11,4 @@ Any error that says nothing against the files stops the restore. The message for
 
 **Cost.** One more start of etcd for each failed try at a damaged member.
 
-**Tests.** The last two of `tests/server/test_repeated_restores.py`.
+**Tests.** `test_a_restore_stops_for_want_of_a_fit_etcd` and the next, in `tests/server/test_repeated_restores.py`.

@@ -10,6 +10,4 @@ State: fixed.
 
 **Wrong turn.** That alone moved the bug: a child that had ended only in the old folder now ran again. A merge takes a waiting job's end if its parents have the same results here.
 
-**Left.** An array that had only partly ended there, and still waits here, runs whole. Its first results come back as a new job.
-
-**Tests.** `test_a_second_restore_takes_back_nothing_of_a_pool_that_was_in_use` and the next, in `tests/server/test_repeated_restores.py`.
+**Tests.** `test_a_second_restore_takes_back_nothing_of_a_pool_that_was_in_use` and the next two, in `tests/server/test_repeated_restores.py`.

@@ -14,6 +14,7 @@ from tidepool.broker.core.recovery.trust import review_of
 from tidepool.broker.core.schema import LedgerRows, SkippedNumbers
 from tidepool.model import site_messages as site
 from tidepool.model.fleet import HostInfo, HostState
+from tidepool.model.job import ResourceUse
 from tidepool.model.reasons import Reason
 from tidepool.model.views import ReleaseRequest
 
@@ -112,6 +113,16 @@ def test_a_time_limit_that_was_lifted_stays_so(is_listed):
     latest = replace(latest, time_limit=None)
     restore(pool, backup, *[site.KnownSave(job, latest, pool.record(job).holders)] * is_listed)
     assert give_back(pool, job, latest).time_limit is None
+
+
+def test_time_that_was_lost_by_sharing_cores_comes_back_with_a_save():
+    pool = Pool()
+    job = pool.running(time_limit=60)
+    backup = list(pool.ledger.items())
+    save(pool, job)
+    record = replace(pool.record(job), ran_seconds=70.0, use=ResourceUse(shared_seconds=30.0))
+    restore(pool, backup)
+    assert give_back(pool, job, record.committed(record.saved)).shared_seconds == 30
 
 
 @pytest.mark.parametrize("first_saves", [False, True])

@@ -19,6 +19,7 @@ from tidepool.broker import rekey
 from tidepool.broker.backup import rotation
 from tidepool.broker.backup.folder import BackupFolder, HasMore
 from tidepool.broker.backup.restore import restore_backup
+from tidepool.broker.backup.take import key_for
 from tidepool.broker.core import BrokerCore
 from tidepool.broker.core.recovery.labels import Label
 from tidepool.broker.core.schema import LedgerRows, Table
@@ -236,6 +237,20 @@ def test_a_child_that_has_ended_in_an_old_folder_does_not_run_again(broker, tmp_
     assert [pool.record(job).state for job in jobs] == ["succeeded"] * 3
 
 
+def test_nor_does_the_part_of_an_array_that_has_ended_there(broker, tmp_path):
+    pool = Pool()
+    array = pool.submit(after=(parent := pool.submit(),), array=2)
+    backup = back_up(pool, broker, tmp_path / "backup")
+    for job in (parent, f"{array}.0"):
+        assert pool.open("north", 1) == [job] and not pool.claim(job, "north-a1")
+        assert not pool.end(job, output=Output(), receipts=())
+    far = keep_ledger(pool, tmp_path / "far")
+    restore(pool, backup, tmp_path / "first", is_served=True)
+    restore(pool, backup, tmp_path / "second", keep_ledger(pool, tmp_path / "first"), far, is_served=True)
+    pool.report("north", "north-a1")
+    assert pool.status(f"{array}.0").state == "succeeded" and pool.open("north", 2) == [f"{array}.1"]
+
+
 def test_a_rehearsal_is_left_if_the_pool_ran_on_after_it(broker, tmp_path):
     pool = Pool()
     job = pool.submit()
@@ -272,6 +287,12 @@ def test_an_encrypted_backup_does_not_give_way_to_a_plain_one(tmp_path):
     assert not isinstance(refusal.value, HasMore)
 
 
+def test_a_broker_that_has_lost_the_key_takes_no_plain_backup(broker):
+    assert key_for(broker, []) is None
+    assert key_for(broker, [("backup-key/pool", msgspec.msgpack.encode(b"key"))]) == b"key"
+    refused(Code.CONFLICT, key_for, broker, [])
+
+
 def test_the_latest_backup_stays_until_the_next_is_whole(broker, tmp_path, monkeypatch):
     def take(_broker, place, reserve):
         if place.name == rotation.LATEST:
@@ -287,3 +308,28 @@ def test_the_latest_backup_stays_until_the_next_is_whole(broker, tmp_path, monke
     assert latest.read() and [each.name for each in latest.path.parent.iterdir() if each.is_dir()] == [
         "latest"
     ]
+
+
+def is_open(reason):
+    return pytest.mark.xfail(strict=True, reason=reason, raises=AssertionError)
+
+
+@is_open("11044: with no later backup, nothing tells a rehearsal from a restore whose controllers were away")
+def test_a_rehearsal_of_the_very_same_backup_is_left(broker, tmp_path):
+    pool = Pool()
+    job = pool.submit()
+    restore(pool, backup := back_up(pool, broker, tmp_path / "backup"), tmp_path / "spare")
+    pool.core.control.cancel("ada", job)
+    restore(pool, backup, tmp_path / "new", keep_ledger(pool, tmp_path / "spare"))
+    assert pool.record(job).state == "queued"
+
+
+@is_open(
+    "706: with no old ledger, only an administrator's client knows of it, and hosts do not wait for that"
+)
+def test_a_machine_that_may_have_been_revoked_is_kept_out(broker, tmp_path):
+    pool = Pool()
+    backup = back_up(pool, broker, tmp_path / "backup")
+    pool.core.members.revoke("north-a1")
+    restore(pool, backup, tmp_path / "new")
+    assert pool.core.sites._directory.usable("north-a1") is None

@@ -145,13 +145,13 @@ def _take(broker: Folder, place: Path, set_aside: Path | None = None, reserve: i
 
     from tidepool.broker.backup.folder import BackupFolder
     from tidepool.broker.backup.set_aside import back_up_set_aside, ledger_set_aside
-    from tidepool.broker.backup.take import read_ledger, take_backup
+    from tidepool.broker.backup.take import key_for, read_ledger, take_backup
     from tidepool.broker.core.accounts.backup_key import backup_key_in
     from tidepool.broker.last_backup import note_backup
     from tidepool.node.running import locked
 
     records = ledger_set_aside(set_aside) if set_aside else uvloop.run(read_ledger(broker))
-    target = BackupFolder(place, reserve, backup_key_in(records))
+    target = BackupFolder(place, reserve, backup_key_in(records) if set_aside else key_for(broker, records))
     with writing_in(place):
         target.prepare()
     with target.written_as_its_owner(), locked(place, "Another backup"), target.left_to_its_owner():

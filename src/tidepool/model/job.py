@@ -296,6 +296,7 @@ class CommittedSave(Struct, frozen=True):
     needs: Resources | None = None
     time_limit: float | None = None
     ran_seconds: float = 0.0  # by all the job's instances
+    shared_seconds: float = 0.0  # as in `ResourceUse`
 
 
 class Placement(Struct, frozen=True, array_like=True):
@@ -460,7 +461,9 @@ class JobRecord(Struct, frozen=True, omit_defaults=True):
         output = saved.output or self.output
         is_runners = self.runner is not None and self.runner.epoch == saved.checkpoint.epoch
         ran = self.ran_seconds + (saved.ran_seconds if is_runners else 0.0)
-        return CommittedSave(replace(saved, output=None), output, self.needs, self.time_limit, ran)
+        return CommittedSave(
+            replace(saved, output=None), output, self.needs, self.time_limit, ran, self.shared_seconds
+        )
 
     @property
     def checkpoint(self) -> Checkpoint | None:

@@ -45,6 +45,14 @@ class HasMore(TidepoolError):
         super().__init__(Code.CONFLICT, message)
 
 
+def key_is_lost(sign: str) -> TidepoolError:
+    return TidepoolError(
+        Code.CONFLICT,
+        f"No backup was taken. {sign}, and this broker's ledger has no key. See `tidepool brokers`. After a "
+        "restore, run `tidepool backup encrypt` again.",
+    )
+
+
 class Backup(msgspec.Struct, frozen=True):
     taken_at: float
     records: list[Record]
@@ -122,11 +130,7 @@ class BackupFolder:
                 Code.CONFLICT, f"{self.vault} is a link. Run this as the backup's owner, and not as root."
             )
         if self.is_encrypted and not self._cipher:
-            raise TidepoolError(
-                Code.CONFLICT,
-                f"No backup was taken. {self.path} is encrypted, and this broker's ledger has no key. "
-                "See `tidepool brokers`. After a restore, run `tidepool backup encrypt` again.",
-            )
+            raise key_is_lost(f"{self.path} is encrypted")
         if self.is_encrypted != bool(self._cipher) or self._is_under_another_key():
             raise HasMore(f"{self.path} is not encrypted as the pool's backups now are. Name a new folder.")
         open_versioned_directory(self.path, self._kind)

@@ -16,8 +16,9 @@ from pathlib import Path
 import aiohttp
 
 from tidepool.broker.backup.files import Inventory, Reader, by_namespace
-from tidepool.broker.backup.folder import Backup, BackupFolder, HasMore
+from tidepool.broker.backup.folder import Backup, BackupFolder, HasMore, key_is_lost
 from tidepool.broker.backup.summary import Summary, summarise
+from tidepool.broker.core.accounts.backup_key import backup_key_in
 from tidepool.broker.core.schema import ONLY, Halt, LedgerRows, Table
 from tidepool.broker.ledger import cold
 from tidepool.broker.ledger.checksum import verify, with_checksum
@@ -165,6 +166,17 @@ def _require_progress(ledger: LedgerRows, earlier: Backup | None, path: Path) ->
                 f"The pool has lost writes or been recovered since {path} was taken, so that may hold what "
                 "the pool lacks. Name a new folder.",
             )
+
+
+def key_for(broker: Folder, records: list[Record]) -> bytes | None:
+    """A ledger may lose it, so a note beside the keys that it protects says that there was one."""
+    key, note = backup_key_in(records), Layout(broker.path).keys / "encrypts-backups"
+    if key:
+        with suppress(OSError):
+            note.touch()
+    elif note.exists():
+        raise key_is_lost("Its earlier backups were encrypted")
+    return key
 
 
 def keeps_the_ledger(broker: Folder) -> bool:

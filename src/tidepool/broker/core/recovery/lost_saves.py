@@ -30,6 +30,7 @@ from tidepool.model.job import (
     JobRecord,
     JobState,
     Output,
+    ResourceUse,
     Stream,
 )
 from tidepool.model.platforms import ANYWHERE, Platform
@@ -210,6 +211,8 @@ class LostSaves:
         if not allows(submission.spec.campuses, campus):  # the home of a controller that stood in
             campus = submission.spec.campuses[0]
         new = replace(new, campus=campus, former_holders=(), faults=(), ran_seconds=ran)
+        if (shared := min(save.shared_seconds, ran)) > new.shared_seconds:  # its time limit leaves them out
+            new = replace(new, use=replace(new.use or ResourceUse(), shared_seconds=shared))
         if not is_oversized(new):
             new = self._within_its_arrays_room(family, old, new)
             self._made.update(set(gaps).difference(old.gaps))

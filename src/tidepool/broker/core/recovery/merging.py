@@ -160,7 +160,7 @@ class _Merger:
         ours, theirs = self._our_jobs.submission(number), self._their_jobs.submission(number)
         if not (ours and theirs and (ours.user, ours.at) == (theirs.user, theirs.at)):
             return
-        if ours.is_waiting and self._their_jobs.is_over(number) and self._has_the_same_parents(theirs):
+        if ours.is_waiting and not self._is_held_for_a_parent(number) and self._has_the_same_parents(theirs):
             rest = JobState.QUEUED if ours.held_for else ours.rest
             ours = replace(ours, is_waiting=False, gathered=theirs.gathered, held_for=None, rest=rest)
             started: Writes = {Table.SUBMISSION.key(str(number)): _encode(ours)}
@@ -187,7 +187,13 @@ class _Merger:
                 version = max(later.version, record.version if record else self._floors.version) + 1
                 ended = replace(later, version=version, export=None)
                 yield self._unpack(number)
-                yield {Table.JOB.key(later.id): _encode(ended), key: history, **kept, **started}
+                yield started | {Table.JOB.key(later.id): _encode(ended), key: history, **kept}
+
+    def _is_held_for_a_parent(self, number: int) -> bool:
+        """In part, and for good, as nothing releases a job that waits no more."""
+        records = self._our_jobs.records(number).values()
+        is_held = any(each and each.reason_code == Reason.DEPENDENCY_FAILED for each in records)
+        return is_held and not self._their_jobs.is_over(number)
 
     def _has_the_same_parents(self, theirs: Submission) -> bool:
         """Whether all that it waited for there has succeeded here too, by now, and with the same results."""
