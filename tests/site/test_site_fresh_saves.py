@@ -7,8 +7,10 @@ from drills.chaos.layout import MIB, grid
 from tests.chaos.scripted import LONG, Pool
 from tests.site.test_site_alone import cut_off
 from tests.site.test_site_drafts import record
-from tests.site.test_site_reboots import new_pool, with_an_old_save
+from tests.site.test_site_furthest_work import reclaim
+from tests.site.test_site_reboots import new_pool, reboot, with_an_old_save
 from tidepool.host.core import events
+from tidepool.model.fleet import CampusPlan, LabPlan
 from tidepool.model.views import ReleaseRequest
 from tidepool.site.links.exports import Exports
 
@@ -99,3 +101,29 @@ def test_a_hold_saves_a_trial_that_has_no_runner_below_it():
     assert record(pool, job).runner is None and pool.status(job).at_risk_seconds > 20
     done = hold(pool, job)
     assert held_with(pool, job) >= done
+
+
+@pytest.mark.parametrize("who", ["a holder", "all"])
+def test_a_hold_that_waits_for_a_link_outlasts_a_reboot(who):
+    labs = tuple(LabPlan(f"north-{letter}", MIB) for letter in "abc")
+    pool = Pool(grid("north", 3, 1), (CampusPlan("north", labs=labs),), imitates_snapshots=True)
+    job = pool.submit(replace(LONG, size=32 * MIB))
+    pool.run(40)
+    done, runner = hold(pool, job), pool.runner(job)
+    pool.run(15)
+    others = [each for each in pool.machines.values() if each is not runner]
+    for machine in others[:1] if who == "a holder" else pool.machines.values():
+        reboot(pool, machine, 20.0)
+    assert held_with(pool, job) >= done
+
+
+def test_a_hold_of_a_reclaimed_job_is_met_by_its_last_capture():
+    pool = Pool(grid("north", 4, 1), imitates_snapshots=True)
+    job = pool.saved_job(replace(LONG, size=16 * MIB, delta_size=16 * MIB), checkpoint_every=600.0)
+    pool.run(30)
+    pool.barriers.rates[pool.runner(job).node] = 8e6
+    reclaim(pool.runner(job))
+    pool.run(0.5)
+    done = hold(pool, job)
+    assert held_with(pool, job) >= done
+    assert record(pool, job).save_request is None

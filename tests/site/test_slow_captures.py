@@ -22,8 +22,7 @@ from tidepool.site.reconcile.requests import is_overdue
 )
 def test_a_slow_snapshot_is_awaited_but_not_for_ever(trouble, seconds, gives_up):
     spec = JobSpec(("true",), checkpoint="snapshot", data={"set": Bundle("ab" * 32, 150_000_000)})
-    job = Stub(
-        spec=spec, size=0, has_nowhere_to_save=False, save=Stub(capture=None), run=Stub(from_draft=None)
-    )
-    state = Stub(tuning=Tuning(), clock=Stub(reached=lambda moment: moment <= seconds))
+    job = Stub(spec=spec, size=0, has_nowhere_to_save=False, save=Stub(capture=None, holders=[]))
+    clock = Stub(now=0.0, reached=lambda moment: moment <= seconds)
+    state = Stub(tuning=Tuning(), clock=clock, detector=Stub(are_many_due=bool))
     assert is_overdue(job, Asked(1, 0.0, 15.0), trouble, state) == gives_up

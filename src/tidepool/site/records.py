@@ -117,12 +117,14 @@ class Records:
         state.watch(job, host)
         if holding.parked and not instance:
             self._reconciler.keep_slot(job, host)
+            if holding.parked.checkpoint.epoch == record.epoch and job.run.ran_at_most == inf:
+                job.run.ran_at_most = holding.parked.ran_seconds
         behind = not (host.local or instance)
         if instance and record.runner and instance.ticket == record.runner.ticket:
             behind |= instance.phase is Phase.READY
             behind |= instance.stays_stopped and record.reason_code in NO_HOLDERS
-            if instance.phase in (Phase.FINISHING, Phase.ENDED):
-                job.run.ran_at_most = instance.ran_seconds
+            has_stopped = instance.phase in (Phase.FINISHING, Phase.ENDED) or instance.stays_stopped
+            job.run.ran_at_most = instance.ran_seconds if has_stopped else inf
             age = instance.ran_seconds + instance.stopped_seconds
             if instance.epoch and job.run.started_at is None:
                 if (

@@ -69,6 +69,12 @@ class Asked:
     epoch: int = 0  # of the instance that was at work then
     ran_seconds: float = 0.0  # at most, by its own clock
     has_tried_draft: bool = False
+    has_had_holders: bool = False
+    troubled_since: float = inf  # its captures have failed
+
+    def follow(self, now: float, *, is_troubled: bool, has_holders: bool) -> None:
+        self.has_had_holders |= has_holders
+        self.troubled_since = min(self.troubled_since, now) if is_troubled else inf
 
     def has_run(self, epoch: int, seconds: float) -> None:
         """By a later report. It may have stood still since the one before."""

@@ -6,7 +6,7 @@ A request that fails costs no work: the job goes on as it would have, on trial o
 from tidepool.model.host_messages import InstanceReport
 from tidepool.model.site_messages import SaveAnswer
 from tidepool.model.spec import VM
-from tidepool.site.copies.save import Asked
+from tidepool.site.copies.save import HOLDERS, Asked
 from tidepool.site.copies.saving import Saving
 from tidepool.site.fleet import Host
 from tidepool.site.job import Job
@@ -42,12 +42,12 @@ def answers(state: CampusState, saving: Saving, job: Job, host: Host, instance: 
     return not (asked.try_draft() and saving.save_draft(job, host)) and answer(state, job)
 
 
-def answer_unless_rescued(state: CampusState, job: Job, lost: Host) -> None:
-    """For one that is lost. A trial that is about to go on from its draft will save that."""
-    asked, is_coming = job.save.asked, job.save.capture or job.run.from_draft
+def answer_for_lost(state: CampusState, job: Job, lost: Host, *, has_work: bool) -> None:
+    """`has_work`: a later capture than the saved one is being resumed from, saved or awaited."""
+    asked = job.save.asked
     if asked is None or state.detector.verdict(lost) is Verdict.UNKNOWN or job in state.dirty:
         return
-    if not is_coming or is_overdue(job, asked, "", state):
+    if not has_work or is_overdue(job, asked, "", state, is_in_hand=True):
         answer(state, job)
 
 
@@ -66,20 +66,33 @@ def _is_met(job: Job, asked: Asked) -> bool:
     is_older = (
         saved.checkpoint.epoch == asked.epoch and saved.ran_seconds < asked.ran_seconds - CLOCKS_SECONDS
     )
-    return saved.end is not None or (not is_older and job.save.saved_at > asked.at <= job.save.safe_at)
+    is_all = (
+        saved.checkpoint.epoch == job.record.epoch
+        and saved.ran_seconds >= job.run.ran_at_most - CLOCKS_SECONDS
+    )
+    return (
+        saved.end is not None or is_all or (not is_older and job.save.saved_at > asked.at <= job.save.safe_at)
+    )
 
 
-def is_overdue(job: Job, asked: Asked, trouble: str, state: CampusState) -> bool:
+def is_overdue(job: Job, asked: Asked, trouble: str, state: CampusState, *, is_in_hand: bool = False) -> bool:
     """Where nothing says that a save will come, it is awaited for no longer than the work that it is for."""
-    is_troubled = trouble and not trouble.startswith(SLOW_SNAPSHOT)
-    is_in_hand = bool(job.save.capture or job.run.from_draft)
-    if job.has_nowhere_to_save or (is_troubled and not is_in_hand):
-        allowed = min(max(asked.at_risk, LEAST_SECONDS), TROUBLE_SECONDS)
-    elif is_in_hand or job.spec.snapshots or job.spec.runtime == VM:
+    is_in_hand |= job.save.capture is not None
+    is_troubled = bool(trouble) and not trouble.startswith(SLOW_SNAPSHOT) and not is_in_hand
+    has_holders = not job.has_nowhere_to_save or state.detector.is_any_due()
+    asked.follow(
+        state.clock.now, is_troubled=is_troubled, has_holders=len(job.save.holders) == HOLDERS and has_holders
+    )
+    brief = min(max(asked.at_risk, LEAST_SECONDS), TROUBLE_SECONDS)
+    # Holders that it has had, or that are restarting, are worth the whole wait.
+    if not (has_holders or asked.has_had_holders) and state.clock.reached(asked.at + brief):
+        return True
+    if is_in_hand or job.spec.snapshots or job.spec.runtime == VM:
         checked = sum(bundle.size for bundle in job.spec.mounted)  # before a capture counts
         allowed = CAPTURE_SECONDS + (job.size + checked) / state.tuning.slowest_disk
         allowed += min(checked / SMALL_FILES_BYTES_A_SECOND, MOST_SEEKING_SECONDS)
         allowed += asked.at_risk if is_in_hand else 0.0
     else:
         allowed = min(max(asked.at_risk, LEAST_SECONDS), CAPTURE_SECONDS)
-    return state.clock.reached(asked.at + allowed)
+    is_late = state.clock.reached(asked.troubled_since + brief) or state.clock.reached(asked.at + allowed)
+    return is_late and not state.detector.are_many_due()

@@ -75,10 +75,10 @@ class Running:
             job.run.move_after = job.run.leaves_for = None
             job.run.is_moving = job.run.seeks_cores = False
             if job.trial:
-                self._trials.replace(job, job.trial, runner, instance)
+                has_work = self._trials.replace(job, job.trial, runner, instance)
             else:
-                self._step_lost(job, placement, runner, instance)
-            requests.answer_unless_rescued(state, job, runner)
+                has_work = self._step_lost(job, placement, runner, instance)
+            requests.answer_for_lost(state, job, runner, has_work=has_work)
 
     def saves_before_hold(self, job: Job, since: float) -> bool:
         """The least that saves its work up to then. False once that is done, or is not worth waiting for."""
@@ -118,8 +118,8 @@ class Running:
 
     def _step_lost(
         self, job: Job, placement: Placement, runner: Host, instance: InstanceReport | None
-    ) -> None:
-        """An end that the ledger is told of closes the epoch, and so discards the drafts."""
+    ) -> bool:
+        """True while later work than the saved is being kept. An end that is told closes the epoch on it."""
         state, ending = self._state, instance.ending if instance else None
         verdict = state.detector.verdict(runner)
         if ending and ending.outcome.is_success:
@@ -127,18 +127,21 @@ class Running:
         elif (ending and ending.output) or self._may_be_at_work(job, runner, verdict):
             if self._rescue.saves_first(job, runner):
                 self._restoring.enter(job, RunPhase.RESCUING)
-                return
+                return True
         elif self._rescue.keeps_work(
             job, runner, resumes_after(job, ending), is_dead=bool(ending) or verdict is not Verdict.SUSPECT
         ):
-            return
-        if instance and ending and (ending.output or not self._goes_untold(job, runner, instance, ending)):
+            return True
+        if ending and ending.outcome.cause is Cause.LOST and requests.answer(state, job):
+            pass  # first, as an end fails any request
+        elif instance and ending and (ending.output or not self._goes_untold(job, runner, instance, ending)):
             self._end(job, placement, runner, instance, ending)
         elif _stays_in_vain(job, runner, instance):
             outcome = Outcome(Cause.LOST, detail=HostReason.SHUTTING_DOWN.words)
             state.change(job, End(placement.epoch, Ending(outcome), 0.0))
         elif not (verdict is not Verdict.UNKNOWN and requests.answer(state, job)):
             self._replace(job, runner)
+        return False
 
     def _goes_untold(self, job: Job, runner: Host, instance: InstanceReport, ending: Ending) -> bool:
         """There is nobody to tell, or its host may yet turn up with a last capture."""

@@ -214,8 +214,8 @@ class Trials:
         run.unsavable_at = min(run.unsavable_at, state.clock.now + patience) if is_futile else inf
         return not state.clock.reached(run.unsavable_at)
 
-    def replace(self, job: Job, trial: Trial, host: Host, instance: InstanceReport | None) -> None:
-        """What it captured is resumed from or saved, as a lost runner's would be."""
+    def replace(self, job: Job, trial: Trial, host: Host, instance: InstanceReport | None) -> bool:
+        """What it captured is resumed from or saved, as a lost runner's would be. False if nothing is."""
         state, ending = self._state, instance.ending if instance else None
         self._rival(job, host, instance)
         if ending and _has_failed(ending.outcome) and trial.placement.ticket not in job.run.failed_trials:
@@ -223,8 +223,8 @@ class Trials:
             state.health.back_off(job, host, state.tuning.recheck_seconds)
         is_dead = host.in_touch or host.is_known_gone
         if self._rescue.keeps_work(job, host, resumes_after(job, ending), is_dead=is_dead):
-            pass
-        elif is_dead:
+            return True
+        if is_dead:
             self._drop(job, host)
         elif self._is_all_at_stake(job, host):
             self._restoring.step(job, host, is_dead=False)  # beside it, as beside a silent runner
@@ -232,6 +232,7 @@ class Trials:
             self._restoring.enter(job, RunPhase.GRACE)
         else:
             self._drop(job, host)
+        return False
 
     def _is_all_at_stake(self, job: Job, host: Host) -> bool:
         """No draft of its line is in reach, and it has enough work to be worth a longer line."""

@@ -116,6 +116,9 @@ class FailureDetector:
         hosts = sum(len(lab.hosts) for lab in self._fleet.home_labs if not lab.is_erased)
         return len(self._due) > max(1.0, MANY_DUE * hosts)
 
+    def is_any_due(self) -> bool:
+        return any(map(self.is_due_back, self._due))
+
     def verdict(self, host: Host) -> Verdict:
         if host.in_touch:
             return Verdict.ALIVE
