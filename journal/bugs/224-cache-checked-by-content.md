@@ -67,7 +67,7 @@ It cannot cover a file that was written since, as no earlier checksum exists, an
 
 ## At the end, and after a restore
 
-The watch now begins at a restore and covers [more kinds of file](10203-rot-saved-as-sound.md). When a job ends, the files whose content is known are read once more before its results are packed (`checkpoint/capture/last_look.py`), so the time after the last save is covered too.
+The watch now begins at a restore and covers [more kinds of file](10203-rot-saved-as-sound.md). When a job ends, the files whose content is known are read once more before its results are packed (`checkpoint/capture/rot_scans.py`), so the time after the last save is covered too.
 That costs one reading of the files that have not changed since then. `test_rot_between_the_last_capture_and_the_end` shows it.
 
 What is left has no known content: a file that has been written, renamed or deleted since the last save, or that is mapped shared. Reading such a file past the cache would only show rot that the job has not met yet, as the cache is right until it drops the page, and after that both are wrong.

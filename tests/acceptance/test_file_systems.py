@@ -242,18 +242,52 @@ sys.exit(85)
 """
 
 
-@pytest.mark.parametrize("kind", ["named", "deleted", "exit"])
-def test_so_does_rot_between_a_restore_and_the_next_save(mount, up, tmp_path, tmp_path_factory, kind):
+@pytest.fixture
+def image(mount, tmp_path, tmp_path_factory):
+    """Of the ext4 that the whole pool is on."""
     image = tmp_path_factory.mktemp("disk") / "image"
     subprocess.run(["mkfs.ext4", "-q", "-b4096", "-N50000", "-Jsize=4", image, "80G"], check=True)
     mount(tmp_path, "-o", "loop", image)
+    return image
+
+
+def rot(image, path):
+    with path.open("rb") as file, image.open("r+b", buffering=0) as raw:
+        os.fsync(file)
+        os.pwrite(raw.fileno(), b"wrong", int.from_bytes(fcntl.ioctl(file, 1, bytes(4)), "little") * 4096)
+        os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+
+
+@pytest.mark.parametrize("checkpoint", ["snapshot", "exit"])
+def test_so_does_rot_in_an_input_of_a_job_that_is_never_saved(image, up, tmp_path, checkpoint):
+    world = up(labs=2)
+    (tmp_path / "table").write_text("sound")
+    script = "echo ready; until [ -e /tmp/finish-$TIDEPOOL_JOB ]; do sleep 0.05; done; cat table"
+    options = "-i", tmp_path / "table", "--checkpoint-every=1h", f"--checkpoint={checkpoint}"
+    job = world.submit(*options, "--", "sh", "-c", script)
+    world.until(lambda: "ready" in world.run("logs", "--live", job).stdout)
+    [table] = world.node(world.status(job).host).glob("data/work/*/state/**/table")
+    rot(image, table)
+    world.status(job, lambda view: view.is_over or (view.host and world.tell_to_finish(job, view.host)))
+    assert world.run("logs", job).stdout == "ready\nsound"
+
+
+@pytest.mark.parametrize("kind", ["named", "deleted", "exit"])
+@pytest.mark.parametrize("is_rerun", [False, True])
+def test_so_does_rot_between_a_restore_and_the_next_save(image, up, kind, is_rerun):
     world = up(labs=4)
     options = "--checkpoint-every=1h", f"--checkpoint={'exit' if kind == 'exit' else 'snapshot'}"
     job = world.submit(*options, "--", "python3", "-c", READER, kind)
     world.until(lambda: "sound" in world.run("logs", "--live", job).stdout)
     world.run("save", job)
-    world.local("kill", (first := world.status(job)).host)
-    host = world.restored(job, first).host
+    if is_rerun:
+        world.run("cancel", job)
+        job = world.run("rerun", "--resume", job).stdout.strip()
+        host = world.status(job, lambda view: view.state == "running").host
+    else:
+        world.local("kill", (first := world.status(job)).host)
+        host = world.restored(job, first).host
+    world.until(lambda: "sound" in world.run("logs", "--live", job).stdout)
 
     def opened():
         for pid in world.job_processes(host):
@@ -263,10 +297,7 @@ def test_so_does_rot_between_a_restore_and_the_next_save(mount, up, tmp_path, tm
                         return path
         return None
 
-    with world.until(opened).open("rb") as file, image.open("r+b", buffering=0) as raw:
-        os.fsync(file)
-        os.pwrite(raw.fileno(), b"wrong", int.from_bytes(fcntl.ioctl(file, 1, bytes(4)), "little") * 4096)
-        os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+    rot(image, world.until(opened))
     world.until(lambda: "wrong" in world.run("logs", "--live", job).stdout)
     world.run("save", job, check=False)
     assert "wrong" not in world.run("logs", job).stdout

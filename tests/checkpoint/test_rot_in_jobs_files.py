@@ -10,7 +10,7 @@ from contextlib import nullcontext
 import pytest
 
 from tests.checkpoint.copy_helpers import JOB, PAGE, noise, save
-from tidepool.checkpoint.capture.last_look import look_for_rot
+from tidepool.checkpoint.capture.rot_scans import look_for_rot
 from tidepool.checkpoint.capture.tracker import Tracker
 from tidepool.checkpoint.restore import directory
 from tidepool.checkpoint.virtual_files import Extract

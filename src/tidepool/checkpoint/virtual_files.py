@@ -10,6 +10,7 @@ import os
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
+from pathlib import Path
 from typing import TypeAlias, TypeVar
 
 import msgspec
@@ -67,7 +68,7 @@ class VirtualFiles(ABC):
     is_hollow = False  # most of the content is missing, so the job must never run from it
     may_wait = False  # a read, for its pages to arrive
     bytes_read = 0  # roughly, as a sign of progress
-    on_disk: Mapping[str, os.stat_result] = {}  # where a restore has put some, set before the job runs
+    places: Mapping[str, Path] = {}  # where a restore has put some, while the job waits to run
 
     def runs(self, name: str, start: int = 0, stop: int | None = None) -> Iterator[tuple[int, memoryview]]:
         """What is not zeros between those offsets: each run's offset and content, in order."""

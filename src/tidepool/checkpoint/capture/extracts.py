@@ -33,7 +33,7 @@ class VirtualFileScan:
         self._folders: dict[bytes, list[tuple[Entry, Blocks]]] = {}
         self._tasks: list[Future[None]] = []
         self._block_count = 0
-        self._stamps: list[tuple[int, int]] = []  # in the order of `_parts`
+        self._stamps: list[tuple[int, int]] = []  # in the order of `parts`
 
     def run(self, extracts: Mapping[str, Extract]) -> None:
         listed = list(self._with_formers(extracts))
@@ -83,14 +83,14 @@ class VirtualFileScan:
 
     def stamps(self) -> tuple[Array, Array]:
         """After `run`, as `Scan.stamps`."""
-        counts = np.array([len(blocks.rows) for blocks in self._parts()], np.int64)
+        counts = np.array([len(blocks.rows) for blocks in self.parts()], np.int64)
         return np.array(self._stamps, STAMP), np.arange(len(counts)).repeat(counts)
 
     def beside(self, entries: Iterator[Entry], blocks: Blocks) -> tuple[Iterator[Entry], Blocks]:
         """Adds them to what `Scan.finish` gave, on the same terms."""
         if not self._folders:
             return entries, blocks
-        joined = Blocks.join([blocks, *self._parts()])
+        joined = Blocks.join([blocks, *self.parts()])
         return self._spliced(entries, blocks, joined), joined
 
     def _spliced(self, entries: Iterator[Entry], blocks: Blocks, joined: Blocks) -> Iterator[Entry]:
@@ -113,14 +113,14 @@ class VirtualFileScan:
             count += len(added)
         owners = blocks.rows["owner"]
         owners = owners + np.array(shifts)[np.searchsorted(cuts, owners, side="right")]
-        joined.rows["owner"] = np.concatenate([owners, *(part.rows["owner"] for part in self._parts())])
+        joined.rows["owner"] = np.concatenate([owners, *(part.rows["owner"] for part in self.parts())])
 
     def _listed(self, folder: bytes, index: int) -> list[Entry]:
         for owner, (_, blocks) in enumerate(self._folders[folder], index + 1):
             blocks.rows["owner"] = owner
         return [Entry(1, folder, Kind.DIRECTORY, stat.S_IRWXU), *(each for each, _ in self._folders[folder])]
 
-    def _parts(self) -> list[Blocks]:
+    def parts(self) -> list[Blocks]:
         return [blocks for files in self._folders.values() for _, blocks in files]
 
     def _with_formers(self, paths: Iterable[str]) -> Iterator[tuple[str, int]]:

@@ -57,18 +57,22 @@ class RotWatch:
         """In the pause, with the inodes that the job shares with its memory, if those are known."""
         self._mapped, self._still_at = mapped or (), 0 if mapped is None else _now()
 
-    def adopt(self, manifest: Manifest, directory: Path, virtual: Mapping[str, os.stat_result]) -> None:
-        """Between a restore and the job's start. `virtual` has the virtual files that lie on a disk."""
-        if not file_systems.stamps_at_once(directory):
-            virtual = {name: status for name, status in virtual.items() if name.startswith("host/")}
+    def adopt(self, manifest: Manifest, directory: Path, virtual: Mapping[str, Path]) -> None:
+        """Between a restore and the job's start. `virtual` has the virtual files that are real by now."""
         stamps = np.zeros(len(manifest.sizes), STAMP)
         for index, status in _restored_files(manifest, directory, virtual):
             stamps[index] = stamp_of(status)
-        latest = int(stamps["changed"].max())
+        self.add(stamps, manifest.places >> 32, words_in(manifest, slice(None)))
+
+    def add(self, stamps: Array, owners: Array, words: Array) -> None:
+        """Before the job's start, as in `check`. It waits until a write would get a later stamp."""
+        latest, earlier = int(stamps["changed"].max()), self._known
         while 0 <= latest - _now() < _LONGEST_TICK:
             time.sleep(0.001)
         self._mapped, self._still_at = (), _now()
-        self._learn(stamps, _files(stamps, manifest.places >> 32, words_in(manifest, slice(None))))
+        self._learn(stamps, _files(stamps, owners, words))
+        both = np.concatenate([self._known, earlier])
+        self._known = both[np.unique(both["key"], return_index=True)[1]]
 
     def content_if_unwritten(self, inode: int, changed: int) -> int | None:
         """After `begin`: the sum of its `content_words`, if that stamp says that a file is as it was."""
@@ -118,7 +122,7 @@ def _files(stamps: Array, owners: Array, words: Array) -> Array:
 
 
 def _restored_files(
-    manifest: Manifest, directory: Path, virtual: Mapping[str, os.stat_result]
+    manifest: Manifest, directory: Path, virtual: Mapping[str, Path]
 ) -> Iterator[tuple[int, os.stat_result]]:
     """By their entries, without any that the restore itself has since written or cannot reach."""
     top, depth, is_local = b"", 0, file_systems.stamps_at_once(directory)
@@ -128,8 +132,10 @@ def _restored_files(
                 cursor.leave()
                 depth -= 1
             top = entry.name if entry.depth == 1 else top
-            if entry.depth == 2 and (status := virtual.get(os.fsdecode(top + b"/" + entry.name))):
-                yield index, status
+            if entry.depth == 2 and (path := virtual.get(os.fsdecode(top + b"/" + entry.name))):
+                with suppress(FileNotFoundError):  # its sandbox has ended
+                    if file_systems.stamps_at_once(path):
+                        yield index, path.stat()
             elif is_local and entry.depth == depth + 1:
                 with suppress(FileNotFoundError, PermissionError, NotADirectoryError):
                     if entry.kind is Kind.FILE:

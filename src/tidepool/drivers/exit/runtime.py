@@ -14,7 +14,7 @@ from tidepool.checkpoint.tree import remove_tree
 from tidepool.drivers.exit.sandbox import ProcessSandbox
 from tidepool.drivers.interface import Launch, Sandbox
 from tidepool.drivers.sandbox import bubblewrap, freezer
-from tidepool.drivers.sandbox.runtime import BaseRuntime
+from tidepool.drivers.sandbox.runtime import BaseRuntime, unpack_for_job
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import JobId
 from tidepool.model.job import Cause, Outcome
@@ -60,7 +60,7 @@ class ProcessRuntime(BaseRuntime):
     async def lay_inputs(
         self, spec: JobSpec, directory: Path, unpack: Callable[[Path], Awaitable[None]]
     ) -> None:
-        await unpack(directory)
+        await unpack_for_job(unpack, directory)
 
     def job_files(self, launch: Launch) -> AbstractAsyncContextManager[Path]:
         return nullcontext(launch.directory)

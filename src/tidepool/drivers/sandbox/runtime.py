@@ -1,6 +1,6 @@
 """What every driver does alike, for a job whose whole state is one directory."""
 
-from collections.abc import Mapping
+from collections.abc import Awaitable, Callable, Mapping
 from pathlib import Path
 
 from tidepool.checkpoint import file_systems
@@ -18,6 +18,11 @@ from tidepool.model.spec import JobSpec
 from tidepool.tasks import in_thread
 
 
+async def unpack_for_job(unpack: Callable[[Path], Awaitable[None]], folder: Path) -> None:
+    await unpack(folder)
+    await in_thread(bubblewrap.give_to_jobs, folder)  # later that would stamp its files as changed
+
+
 class BaseRuntime:
     """Implements part of `Runtime`."""
 
@@ -29,8 +34,7 @@ class BaseRuntime:
     async def restore(self, spec: JobSpec, directory: Path, source: Source) -> Restored:
         if source.platform:
             raise TidepoolError(Code.INVALID, "The checkpoint is a snapshot, and the job saves only files.")
-        await source.unpack(directory)
-        await in_thread(bubblewrap.give_to_jobs, directory)  # later that would stamp its files as changed
+        await unpack_for_job(source.unpack, directory)
         return Restored()
 
     def capture(

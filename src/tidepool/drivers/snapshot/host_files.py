@@ -19,7 +19,6 @@ from blake3 import blake3
 from msgspec import Meta, Struct
 
 from tidepool import linux, process_tree
-from tidepool.checkpoint import file_systems
 from tidepool.checkpoint.virtual_files import Extract, VirtualFiles
 from tidepool.drivers.sandbox.container import is_the_sandboxes
 from tidepool.drivers.snapshot import image_files
@@ -80,7 +79,8 @@ class HostFiles:
 
     def __init__(self, copies: Path, env: Mapping[str, str], has_container: bool) -> None:
         self.extracts: dict[str, Extract] = {}  # as last gathered
-        self.on_disk: dict[str, os.stat_result] = {}  # what a restore uses, by the virtual files' names
+        self.places: dict[str, Path] = {}  # what a restore uses, by the virtual files' names
+        self._restored = ExitStack()
         self._copies, self._has_container = copies, has_container
         named = (value for name, value in env.items() if name == "LANG" or name.startswith("LC_"))
         self._languages = ("C.", "locale-archive", *(value[:2] for value in named if value))
@@ -116,7 +116,12 @@ class HostFiles:
         """Whether nobody has written into those files since `gather`."""
         return all(_Open.of(file.descriptor) == file for file in self._gathered)
 
+    def forget_places(self) -> None:
+        self.places = {}
+        self._restored.close()
+
     def close(self) -> None:
+        self.forget_places()
         for descriptor in (*self._held.values(), *(self._locales or {}).values()):
             os.close(descriptor)
         self._held, self._locales, self._gathered = {}, None, []
@@ -138,8 +143,9 @@ class HostFiles:
         plan = []
         for number, entry in record.used.items():
             found, place = places[entry].stat(), places[entry]
-            if file_systems.is_local(place):
-                self.on_disk[f"host/{entry.digest}"] = found
+            if (name := f"host/{entry.digest}") not in self.places:  # held, as the owner may replace it
+                self._restored.callback(os.close, handle := os.open(place, os.O_PATH))
+                self.places[name] = Path(f"/proc/self/fd/{handle}")
             if place.is_relative_to(self._copies):
                 place = COPIES / place.relative_to(self._copies)
             elif not self._is_here(entry):  # again, now that CRIU will notice any later change

@@ -19,7 +19,7 @@ from tidepool.drivers.interface import (
 )
 from tidepool.drivers.sandbox import bubblewrap
 from tidepool.drivers.sandbox.memory_folders import NARROW, keeps_wide_positions
-from tidepool.drivers.sandbox.runtime import BaseRuntime
+from tidepool.drivers.sandbox.runtime import BaseRuntime, unpack_for_job
 from tidepool.drivers.snapshot import layout, old_logs, plan, proof, rehearsal
 from tidepool.drivers.snapshot.capture import add_processes, declining_if_too_large
 from tidepool.drivers.snapshot.platform import has_been_upgraded, this_platform
@@ -48,7 +48,7 @@ class SnapshotRuntime(BaseRuntime):
         self, spec: JobSpec, directory: Path, unpack: Callable[[Path], Awaitable[None]]
     ) -> None:
         (directory / "work").mkdir()
-        await unpack(directory / "work")
+        await unpack_for_job(unpack, directory / "work")
 
     async def restore(self, spec: JobSpec, directory: Path, source: Source) -> Restored:
         if not source.platform:  # a checkpoint of files, from before the job took snapshots

@@ -73,6 +73,7 @@ class SnapshotSandbox(Life[SnapshotRun]):
             if self._run:
                 self._run.tell_of_unparking()
             await asyncio.to_thread(self._memory.release)
+            self._host_files.forget_places()
             if self._cgroup:
                 await asyncio.to_thread(self._cgroup.allow_more, 0)
 
@@ -300,8 +301,7 @@ class SnapshotSandbox(Life[SnapshotRun]):
     def _when_whole(self) -> None:
         async def let_run() -> None:
             if files := self._launch.virtual_files:
-                with suppress(OSError):  # of a disk that has failed, which its guard finds
-                    files.on_disk = self._host_files.on_disk | await asyncio.to_thread(self._memory.on_disk)
+                files.places = self._host_files.places | self._memory.places()
             await self._await_epoch()
             if self._run and not self._verdict:
                 self._run.let_run()

@@ -8,6 +8,7 @@ from pathlib import Path
 
 from tidepool.checkpoint import extra
 from tidepool.checkpoint.capture.outlook import SMALL_BYTES
+from tidepool.checkpoint.capture.rot_scans import learn_content
 from tidepool.checkpoint.capture.tracker import Tracker
 from tidepool.checkpoint.restore import directory
 from tidepool.checkpoint.restore.pinned import PinnedFiles
@@ -61,7 +62,9 @@ async def restore(place: Workplace, track: Callable[[], Awaitable[Tracker]]) -> 
         if adopt and is_as_saved:
             adopt()
         if is_as_saved:
-            tracker.rot.adopt(pages.manifest, place.directory, pinned.on_disk if pinned else {})
+            tracker.rot.adopt(pages.manifest, place.directory, pinned.places if pinned else {})
+        else:
+            learn_files(place, tracker)
 
     is_as_saved = await _restore_from(place, Source(saved.platform, unpack, unpack_snapshot))
     if is_small and is_as_saved:
@@ -78,6 +81,12 @@ async def resume(place: Workplace) -> None:
         return await place.restoring.enter_async_context(inputs.snapshot(order, origin.bundle, into))
 
     await _restore_from(place, Source(origin.platform, partial(inputs.unpack, order), unpack_snapshot))
+
+
+def learn_files(place: Workplace, tracker: Tracker) -> None:
+    """So that rot is found from the start in a directory that no checkpoint describes. It blocks."""
+    folders = place.services.runtime.live_folders(place.launch(0)).values()
+    learn_content(tracker.rot, folders, place.virtual_files.places.values() if place.virtual_files else ())
 
 
 async def _restore_from(place: Workplace, source: Source) -> bool:

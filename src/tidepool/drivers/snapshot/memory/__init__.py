@@ -3,7 +3,6 @@
 docs/formats/copy-store.md has the format, and journal/memory-in-snapshots.md the reasons.
 """
 
-import os
 import threading
 from pathlib import Path
 
@@ -54,9 +53,9 @@ class JobMemory:
     def before_restore(self, virtual_files: VirtualFiles) -> None:
         self._filler = Filler(self._image, virtual_files)
 
-    def on_disk(self) -> dict[str, os.stat_result]:
+    def places(self) -> dict[str, Path]:
         """As in `VirtualFiles`."""
-        return self._filler.on_disk() if self._filler else {}
+        return self._filler.places() if self._filler else {}
 
     def release(self) -> None:
         """After a dump or a restore, however it went."""

@@ -10,7 +10,6 @@ from functools import cached_property, partial
 from pathlib import Path
 from threading import Lock
 
-from tidepool.checkpoint import file_systems
 from tidepool.checkpoint.tables.arrays import PAGE, Array, equal_runs, np
 from tidepool.checkpoint.tables.spans import Spans, overlaps, union
 from tidepool.checkpoint.virtual_files import VirtualFiles, malformed
@@ -112,12 +111,9 @@ class Filler(Server):
         self._open = ExitStack()
         super().__init__(image)
 
-    def on_disk(self) -> dict[str, os.stat_result]:
-        """The job's deleted files, once it is whole."""
-        with self._turn:
-            return {
-                name: its for name, at in self._deleted.items() if (its := file_systems.status_on_disk(at))
-            }
+    def places(self) -> dict[str, Path]:
+        """Of the job's deleted files, once it is whole."""
+        return {name: Path(f"/proc/self/fd/{at}") for name, at in self._deleted.items()}
 
     def close(self) -> None:
         self.stop()
