@@ -101,8 +101,15 @@ async def test_memory_that_only_the_kernel_sees_counts(jobs, start):
     assert (await job.finish()).cause is Cause.MEMORY_LIMIT
 
 
+def test_jobs_are_held_up_well_before_the_kernel_would_kill_one_for_a_borrower(jobs):
+    large, small = (cgroups.JobCgroup(jobs, Resources(size * MIB), 600 * MIB) for size in (500, 50))
+    large.make()
+    small.make()
+    assert [int((jobs / name).read_text()) // MIB for name in ("memory.high", "memory.max")] == [681, 762]
+
+
 @pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="9650: a borrower may hold what a neighbour wants"
+    strict=True, raises=AssertionError, reason="9650: a borrower may hold what a neighbour takes in one call"
 )
 def test_a_borrower_leaves_a_neighbour_all_of_its_limit(jobs):
     large, small = (cgroups.JobCgroup(jobs, Resources(size * MIB), 600 * MIB) for size in (500, 50))

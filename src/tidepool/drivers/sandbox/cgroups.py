@@ -141,6 +141,9 @@ class JobCgroup:
             most = max(lent, sum(x._own for x in all_jobs if not x._is_guest))
             together = most + sum(x._headroom for x in all_jobs)
             (self.path.parent / "memory.max").write_text(str(together))
+            # Short of that the kernel holds them up, and a borrower is gone before a neighbour is killed.
+            held_at = most + sum(x._headroom + x._engines for x in all_jobs) // 2
+            (self.path.parent / "memory.high").write_text(str(held_at if len(all_jobs) > 1 else "max"))
             (self.path / "memory.max").write_text(str(self._allowed + self._headroom))
             is_short = sum(x._own for x in all_jobs) > most and self._unheld < self._own
             high = self._unheld + (self._headroom + self._engines) // 2 if is_short else "max"
