@@ -15,7 +15,8 @@ def test_only_what_runs_none_of_the_users_code_is_inert():
     items = [1, 2]
     plain = [items, "ab", collections.deque(items), {1: 2}.items(), numpy.zeros(2), Path().glob("*")]
     plain += [itertools.combinations(items, 2), itertools.count(), (2 * each for each in items if each)]
-    acting = [changing(), map(print, items), itertools.chain(changing()), (print(each) for each in items)]
+    acting = [itertools.groupby(items), (each.real for each in items)]
+    acting += [changing(), map(print, items), itertools.chain(changing()), (print(each) for each in items)]
     acting += [(each for each in changing()), iter(print, 1), type("list", (), {"__iter__": changing})()]
     for wrap in (lambda it: it, enumerate, lambda it: zip(items, it, strict=False)):
         assert all(is_inert(wrap(each)) for each in plain)

@@ -124,8 +124,13 @@ class _Packing:
 
 
 def _beside(sources: dict[str, Source]) -> dict[str, list[str] | None]:
-    files, found = {each.file for each in sources.values() if each.file}, dict[str, list[str] | None]()
-    for folder in sorted(set(map(os.path.dirname, files))):
+    """In the folders of the script and the modules, and in those that hold their packages."""
+    depths = {each.file: name.count(".") + each.is_package for name, each in sources.items() if each.file}
+    if script := getattr(sys.modules["__main__"], "__file__", None):
+        depths[os.path.abspath(script)] = 0
+    folders = {str(folder) for file, depth in depths.items() for folder in Path(file).parents[: depth + 1]}
+    files, found = depths.keys(), dict[str, list[str] | None]()
+    for folder in sorted(folders):
         with suppress(OSError), os.scandir(folder) as entries:
             seen = list(islice(entries, MOST_NAMES))
             names = sorted(

@@ -6,8 +6,9 @@ import ast
 import os
 import pkgutil
 import sys
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
+from functools import wraps
 from importlib import import_module
 from importlib.abc import Loader
 from importlib.machinery import (
@@ -18,7 +19,7 @@ from importlib.machinery import (
     SourceFileLoader,
 )
 from itertools import islice
-from pathlib import PurePath
+from pathlib import Path, PurePath
 from traceback import walk_stack
 from types import ModuleType
 from typing import Any
@@ -66,39 +67,42 @@ class Importer(Loader):
         What an import made of one has been compared with the caller's.
         """
 
-        def stat(path: Any, *more: Any, **options: Any) -> Any:
-            try:
-                return real(path, *more, **options)
-            except FileNotFoundError:
+        def watched(real: Callable[..., Any]) -> Callable[..., Any]:
+            @wraps(real)
+            def look(path: Any, *more: Any, **options: Any) -> Any:
                 self._require_not_at_home(path)
-                raise
+                return real(path, *more, **options)
 
-        self._beside, real = beside, os.stat
-        if beside and not self._is_watching:
-            for functions in (os.supports_fd, os.supports_dir_fd, os.supports_follow_symlinks):
-                functions.add(stat)
-            os.stat, self._is_watching = stat, True
+            for functions in (
+                os.supports_fd,
+                os.supports_dir_fd,
+                os.supports_follow_symlinks,
+                os.supports_effective_ids,
+            ):
+                functions.update([look] * (real in functions))
+            return look
+
+        self._beside = {folder: names for folder, names in beside.items() if not _exists(folder)}
+        if self._beside and not self._is_watching:
+            vars(os).update({name: watched(getattr(os, name)) for name in ("stat", "lstat", "access")})
+            self._is_watching = True
+
+    def get_data(self, path: str) -> bytes:
+        """Without this, `pkgutil.get_data` would give None."""
+        return Path(path).read_bytes()
 
     def _require_not_at_home(self, given: object) -> None:
-        if (
-            not isinstance(given, str | PurePath)
-            or not (path := PurePath(os.path.normpath(given))).is_absolute()
-        ):
+        if not isinstance(given, str | PurePath) or not str(given).startswith(tuple(self._beside)):
             return
-        if path.suffix == ".py" or "__pycache__" in path.parts or str(path) in sys.path:
-            return  # code has come in another way
-        for folder in (each for each in path.parents if str(each) in self._beside):
+        path = PurePath(os.path.normpath(given))
+        if "__pycache__" in path.parts or str(path) in sys.path:  # code has come in another way
+            return
+        if folder := next((each for each in path.parents if str(each) in self._beside), None):
             names = self._beside[str(folder)]
-            is_at_home = names is None or path.parts[len(folder.parts)] in names
-            if (
-                is_at_home
-                and not os.access(path, os.F_OK)
-                and not os.access(folder, os.F_OK)
-                and not _is_harmless()
-            ):
+            is_at_home = path.suffix != ".py" if names is None else path.parts[len(folder.parts)] in names
+            if is_at_home and str(path) not in self._beside and not _exists(path) and not _is_harmless():
                 fatal_uses.append(_NOT_HERE.format(path))
                 raise Lacking(fatal_uses[-1])
-            return
 
     def import_all(self) -> None:
         for name in self._imported:
@@ -190,13 +194,16 @@ class Importer(Loader):
         )
 
 
+def _exists(path: str | PurePath, access: Callable[..., bool] = os.access) -> bool:
+    return access(path, os.F_OK)
+
+
 def _is_harmless() -> bool:
     """Whether the look is for the lines of a traceback or a warning, or only to spell a path out."""
     frames = (frame for frame, _ in islice(walk_stack(sys._getframe()), 8))
     places = ((each.f_globals.get("__name__", ""), each.f_code.co_name) for each in frames)
     return any(
-        module in ("linecache", "inspect") or (module.startswith("pathlib") and name == "resolve")
-        for module, name in places
+        module in ("linecache", "inspect") or name in ("resolve", "realpath") for module, name in places
     )
 
 
