@@ -42,3 +42,21 @@ def test_a_campus_without_brokers_restores_a_killed_labs_job_twice(up):
     assert [(each.host, each.from_draft) for each in world.instances(job)] == [
         (host, host != before.host) for host in (*lost, runner)
     ]
+
+
+def test_it_restores_a_job_of_a_sweep_that_has_a_little_data(up, tmp_path):
+    (tmp_path / "rows.csv").write_text("word\nhello\n")
+    (data := tmp_path / "data").mkdir()
+    (data / "greeting").write_text("dear")
+    world = up(labs=5)
+    job = world.record("--each", tmp_path / "rows.csv", "--data", data, "--env=WORD={word}") + ".0"
+    before = world.saved(job)
+    world.local("kill", broker := world.leader())
+    seen = drafts(world, job)
+    world.until(lambda: drafts(world, job) > seen)
+    world.local("kill", before.host)
+    others = [each for each in world.hosts if each != before.host]
+    [runner] = world.until(lambda: [each for each in others if "starting epoch" in world.log(each)])
+    world.local("start", broker)
+    assert world.restored(job, before).host == runner
+    world.finish(job)

@@ -117,3 +117,10 @@ def test_no_restore_waits_behind_a_fetch_from_a_runner_that_has_gone(monkeypatch
     pool.until(lambda: asked)
     pool.runner(job).kill()
     pool.until(lambda: aborted == asked[:1], 10)
+
+
+def test_small_software_is_sent_ahead_too_and_only_once(stocked):
+    pool = Pool()
+    job = pool.saved_job(**uploaded(pool, Bundle(SOFTWARE.digest, 1000)))
+    pool.run(60)
+    assert sorted(each.node for each in stocked) == sorted(each.node for each in pool.holders(job))

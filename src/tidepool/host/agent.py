@@ -183,6 +183,7 @@ class Agent:
                 can_wake=True,
                 features=(*offered_features(), TRIALS, SKIPS, OVERLAPS, HANDS_IN, *hello.offer.features),
             ),
+            holdings=tuple(map(self._with_row, hello.holdings)),
             advertise=self.advertise,
             cards=own_cards(),
         )
@@ -294,6 +295,10 @@ class Agent:
     def _workers_of(self, job: JobId) -> list[Worker]:
         return [worker for worker in self._workers.values() if worker.place.job == job]
 
+    def _with_row(self, holding: Holding) -> Holding:
+        worker = self._workers.get(holding.instance.ticket) if holding.instance else None
+        return replace(holding, row=worker.place.order.row) if worker else holding
+
     def _runner(self, job: JobId, epoch: int) -> Workplace | None:
         worker = self._workers.get(self._core.ticket_of(job, epoch) or "")
         return worker.place if worker else None
@@ -305,7 +310,9 @@ class Agent:
 
     def _do(self, effect: effects.Effect) -> None:
         match effect:
-            case Holding() | Vitals() | TransferFailed():
+            case Holding():
+                self.link.send(self._with_row(effect))
+            case Vitals() | TransferFailed():
                 self.link.send(effect)
             case effects.MakeCandidate():
                 worker = Worker(Workplace(self._services, effect.ticket, effect.order))

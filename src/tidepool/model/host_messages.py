@@ -22,6 +22,7 @@ from tidepool.model.job import (
     Stream,
 )
 from tidepool.model.live import Question
+from tidepool.model.rows import Row
 from tidepool.model.spec import JobSpec, Origin, Resources
 
 BUSY_BEAT_SECONDS = 1.0  # for a host with an instance or a copy
@@ -127,6 +128,7 @@ class Holding(Message, frozen=True):
     ahead: Ahead | None = None  # the latest that it was told, until the ledger's record has caught up
     uploading: int = 0  # bytes of its copies' output that want a `SetResultRate`
     receipts: tuple[SegmentReceipt, ...] = ()  # for the output that `Ask.hand_in` had it upload
+    row: Row | None = None  # of its sweep's table, as its instance here has read it
 
 
 class Vitals(Message, frozen=True):
@@ -280,6 +282,7 @@ class Prepare(Message, frozen=True):
     may_share: bool = False  # it has lost its host, and need not have a slot of its own: see sharing.py
     draft: Proposal | None = None  # start from the local copy of this instead, which makes it a trial
     awaits_copy: bool = False  # that copy is still on its way, and is read as it comes
+    row: Row | None = None  # as a `Holding` had it, so that the vault need not be asked
 
 
 class Stocked(Message, frozen=True):

@@ -115,6 +115,12 @@ class Records:
         self._take_line(job, holding)
         state, record, instance = self._state, job.record, holding.instance
         state.watch(job, host)
+        if (
+            holding.row
+            and instance
+            and any(each.ticket == instance.ticket for each in placements_of(job.recorded))
+        ):
+            job.row = holding.row
         if holding.parked and not instance:
             self._reconciler.keep_slot(job, host)
             if holding.parked.checkpoint.epoch == record.epoch and job.run.ran_at_most == inf:

@@ -144,8 +144,10 @@ class Inputs:
         """For a job of a sweep, with the values of its row filled in."""
         if order.spec.table is None:
             return order
-        async with OwnInputs(order, self._vault, partial(self._using_part, order.job)) as own:
-            return replace(order, spec=spec_for(order.spec, await own.row(order.spec.table)))
+        if (row := order.row) is None:
+            async with OwnInputs(order, self._vault, partial(self._using_part, order.job)) as own:
+                row = await own.row(order.spec.table)
+        return replace(order, spec=spec_for(order.spec, row), row=row)
 
     @asynccontextmanager
     async def snapshot(self, order: Prepare, bundle: Bundle, directory: Path) -> AsyncIterator[BundledFiles]:

@@ -126,6 +126,9 @@ class Inputs:
         if arrived_on is None:
             for bundle, host in product(job.spec.bundles(), relied_on):
                 self._hosts_with(bundle.digest).pop(host, None)
+        if arrived_on and arrived_on.local:
+            for bundle in job.spec.mounted:
+                self.remember(bundle.digest, arrived_on)
         if not (lacking := self._lacking.pop(job, None)):
             return
         digest = lacking[0].digest
@@ -146,7 +149,9 @@ class Inputs:
         if not fleet.has_broker:
             part = min(part, fleet.uplink.inward.budget / (job.spec.array or 1))
         least = min(UNGRANTED_RATE, max(part * tuning.crowding_seconds, tuning.least_shared_bytes))
-        large = (each for each in job.spec.bundles(job.record.saved is not None) if each.size >= least)
+        is_resumed = job.origin is not None
+        # With no broker the smallest must come from a peer too.
+        large = (each for each in job.spec.bundles(is_resumed) if each.size >= least or self._state.is_alone)
         lacking = (each for each in large if not self.has(host, each.digest))
         return sorted(lacking, key=lambda bundle: -bundle.size)
 

@@ -95,12 +95,14 @@ class Prefetch:
         return epoch == job.record.epoch and self._state.clock.now < until
 
     def _begin(self, job: Job, runner: Host) -> None:
-        if not ((large := worth_stocking(job)) and runner.local):
+        """The smallest too, as a campus with no broker could not restore the job without them."""
+        if not runner.local:
             return
         for holder in self._next_runners(job):
             could_resume = holder is not runner and job.could_run_on(holder)
-            lacking = [each for each in large if not self._inputs.has(holder, each.digest)]
-            if holder.local and could_resume and lacking and runner.in_touch:
+            lacking = [each for each in job.spec.mounted if not self._inputs.has(holder, each.digest)]
+            is_new = job.stocked.get(holder) != holder.run  # only so many hosts are remembered for a bundle
+            if holder.local and could_resume and lacking and is_new and runner.in_touch:
                 size = sum(each.size for each in lacking)
                 now, granted = self._state.clock.now, partial(self._state.mark, job)
                 reach = self._state.reach
@@ -149,6 +151,7 @@ class Prefetch:
         if arrived:
             for bundle in delivery.bundles:
                 self._inputs.remember(bundle.digest, delivery.holder)
+            job.stocked[delivery.holder] = delivery.holder.run
             self._state.mark(job)
         else:
             self._rest(job, delivery, self._state.tuning.longest_backoff_seconds)

@@ -413,6 +413,7 @@ class Candidates:
             candidate.asked_at, candidate.due_at = now, now + self._prepare_seconds(job, order)
             state.invite(job)
             order = replace(order, borrowed_disk=candidate.borrowed_disk, may_share=candidate.may_share)
+            order = replace(order, row=job.row if state.is_alone else None)
             state.order(host, replace(order, draft=draft.proposal if draft else None))
             state.clock.again_in(self._answer_seconds(job))
 
