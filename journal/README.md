@@ -39,6 +39,7 @@ These are records of their time. [The manual](../README.md#the-manual) describes
 | | [sweeps](sweeps.md), [workflows](workflows.md) | One job for each row; jobs that wait for others and read their results |
 | | [executor](executor.md), [executor-compares](executor-compares.md), [snakemake](snakemake.md), [unsent-files](unsent-files.md), [brief-steps](brief-steps.md), [convert](convert.md) | Python functions, Snakemake with its paths and unsent files, and other schedulers' files |
 | | [environments-from-files](environments-from-files.md) | A Linux environment from `environment.yml` or `requirements.txt`, on any laptop |
+| | [what-a-job-is-given](what-a-job-is-given.md) | Asking servers, uv and the state itself, where the client had guessed |
 | | [containers](containers.md) | An image as the job's root, with no privilege and no trust in it |
 | | [kept-checkpoints](kept-checkpoints.md) | Fetching and resuming a stopped job's checkpoint; environments as software |
 | | [output-in-transit](output-in-transit.md) | Pipes, filters and workers at a safe point; offers from any process |
