@@ -26,6 +26,7 @@ class Lineage:
         self._submissions: dict[JobId, Submission] = {}
         self._jobs: dict[JobId, list[JobId]] = {}
         self._reruns: dict[JobId, list[JobId]] = {}
+        self.came_too_late: set[JobId] = set()  # for a parent's rerun that had succeeded, and been removed
         self._seen: dict[tuple[JobId, JobId], Sequence[JobResults]] = {}
 
     def written(self, batch: Batch) -> None:
@@ -40,6 +41,8 @@ class Lineage:
                 family = Family.of(int(number), new)
                 self._parents[number] = new.spec.parents
                 self._jobs[number] = list(map(family.job_id, family.tasks))
+                if new.spec.parents and self._has_lost_a_success(number):
+                    self.came_too_late.add(number)
                 if new.rerun_of:
                     reruns.append(number)
         for number in sorted(reruns, key=int):
@@ -90,8 +93,7 @@ class Lineage:
             job for parent, job in lacking if job == parent or not all(map(was_removed, self.runs_of(job)))
         ]
 
-    def has_lost_a_success(self, child: JobId) -> bool:
-        """A parent's rerun succeeded, and was removed before the child came."""
+    def _has_lost_a_success(self, child: JobId) -> bool:
         was_removed = self._world.ledger.reread().storage.was_removed
         jobs = (
             job for parent in self._parents[submission_of(child)] for job in self._jobs.get(parent, [parent])

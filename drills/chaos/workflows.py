@@ -67,7 +67,7 @@ class Workflows(Users):
             return await super()._resolve(user, view)
         oracle = self._world.oracle
         self._world.note("a job was held for its parent", view.id)
-        gives_up = oracle.ledger_went_back or oracle.lineage.has_lost_a_success(view.id)
+        gives_up = oracle.ledger_went_back or submission_of(view.id) in oracle.lineage.came_too_late
         for job in oracle.lineage.awaited_by(view.id):
             runs = [
                 run for each in list(oracle.lineage.runs_of(job)) if (run := await self._status(user, each))

@@ -11,7 +11,7 @@ from tidepool.broker.core.jobs.family import Family
 from tidepool.broker.core.placement.directory import Demand
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import JobId, submission_of
-from tidepool.model.job import JobRecord
+from tidepool.model.job import FINAL_STATES, JobRecord
 from tidepool.policy.fair_share import FairQueue
 
 SLICE_RECORDS = 1_000
@@ -34,7 +34,10 @@ class LongChanges:
                 yield
 
         def the_others() -> Iterator[None]:
-            yield from steps([task for task in family.records if task not in placed])
+            records = ((task, x) for task, x in family.records.items() if isinstance(x, JobRecord))
+            yield from steps(
+                [task for task, x in records if x.state not in FINAL_STATES and task not in placed]
+            )
             end()
 
         for _ in steps(list(placed)):
