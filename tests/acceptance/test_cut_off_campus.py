@@ -1,5 +1,6 @@
 """With every broker gone, a campus restores a killed lab's job from a draft, and commits it later."""
 
+import os
 import re
 
 from tests.acceptance.twins import both_ways
@@ -59,4 +60,20 @@ def test_it_restores_a_job_of_a_sweep_that_has_a_little_data(up, tmp_path):
     [runner] = world.until(lambda: [each for each in others if "starting epoch" in world.log(each)])
     world.local("start", broker)
     assert world.restored(job, before).host == runner
+    world.finish(job)
+
+
+def test_a_job_with_data_resumes_after_every_host_has_rebooted(up, tmp_path):
+    (data := tmp_path / "data").mkdir()
+    (data / "noise").write_bytes(os.urandom(2 << 20))
+    world = up(labs=4)
+    job = world.record("--data", data)
+    before = world.saved(job)
+    world.local("kill", broker := world.leader())
+    seen = drafts(world, job)
+    world.until(lambda: drafts(world, job) > seen)
+    world.local("reboot", *world.hosts)
+    world.until(lambda: sum(world.log(each).count("starting epoch") for each in world.hosts) > 1)
+    world.local("start", broker)
+    world.restored(job, before)
     world.finish(job)

@@ -77,6 +77,7 @@ def test_a_trial_whose_host_is_reclaimed_and_lent_again_has_not_failed():
     pool.run(30)
     reclaim((trial := pool.starts(job)[1]).machine)
     pool.run(15)
+    trial.machine.agent.core._park = lambda *_: None  # as for a delta, which cannot be
     trial.machine.lend(True)
     pool.run(10)
     first.start()

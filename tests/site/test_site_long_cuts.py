@@ -11,6 +11,7 @@ from tests.site.test_site_alone import cut_off, on_north, with_a_holder_on_south
 from tests.site.test_site_drafts import record
 from tests.site.test_site_trials import history
 from tidepool.host.core.events import CutOff, Probed
+from tidepool.model.job import Cause, Outcome
 
 
 def known(pool, job, campus="north"):
@@ -50,9 +51,8 @@ def test_a_job_with_nothing_saved_runs_on_trial_elsewhere_and_keeps_its_first_in
 
 def test_a_failed_trial_does_not_shorten_the_wait_for_a_cut_off_campus():
     pool, job, trial = on_trial_on_south()
-    state = pool.controllers["south-site"].core._campuses["north"].state
-    state.jobs[job].run.failed_trials.add("earlier")
-    trial.machine.kill()
+    trial.mishap = "it was killed"
+    trial.machine.agent.workers[trial.ticket]._exit(Outcome(Cause.KILLED, 137))
     pool.run(1000)
     assert record(pool, job).epoch == 1
 

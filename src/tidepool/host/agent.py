@@ -20,6 +20,7 @@ from tidepool.host.carried import upload_carried
 from tidepool.host.clock import WakingClock
 from tidepool.host.core import HostCore, effects, events
 from tidepool.host.inputs.cache import Inputs
+from tidepool.host.inputs.kept import KeptBundles
 from tidepool.host.inputs.shared_inputs import SharedInputs
 from tidepool.host.inspection.inspector import Inspector
 from tidepool.host.instance.uploads import Uploads
@@ -110,8 +111,9 @@ class Agent:
         vault = VaultClient(to_vault, self.link.brokers, throttle=throttle, near=self.link.near_brokers)
         self._vault, self.vault_line = vault, vault.line
         self._shared = SharedInputs(meetings, self.spawn, throttle, self.link.send, mishaps)
+        kept = KeptBundles(self._parking.folder)
         self._inputs = Inputs(
-            work / "inputs", vault, self.spawn, on_damage, core.offer.total.disk, self._shared
+            work / "inputs", vault, self.spawn, on_damage, core.offer.total.disk, self._shared, kept
         )
         self._peers = HostPeers(meetings, self.adapter, self.spawn, self.tell, throttle, self.link.send)
         self._services = Services(
@@ -282,6 +284,7 @@ class Agent:
                 asked_at = self._now()
                 ask_systemd_for_time(CLEAN_UP_SECONDS)
             await asyncio.sleep(LEAVE_LOOK_SECONDS)
+        await self._inputs.keep_for_parked()
         self.tell(events.Shutdown())
         if not self._over:
             self._over = True

@@ -60,7 +60,7 @@ def parked_jobs(data: Path) -> set[JobId]:
 class Parking:
     def __init__(self, data: Path, store: CopyStore, ahead_of: Callable[[JobId], Ahead | None]) -> None:
         self._ahead_of = ahead_of
-        self._folder = data / _FOLDER
+        self.folder = data / _FOLDER
         self._store = store
         self._noted: dict[JobId, Checkpoint] = {}
         self._lock = threading.Lock()
@@ -77,7 +77,7 @@ class Parking:
         try:
             self._write(job, Note(parked.proposal, parked.proposal.output, parked.follows), {})
         except OSError as error:
-            log.warning("Job %s: cannot write to %s: %s", job, self._folder / job, error)
+            log.warning("Job %s: cannot write to %s: %s", job, self.folder / job, error)
 
     def recall(self) -> dict[JobId, Note]:
         """Call once the store's copies have been verified. Blocks."""
@@ -92,12 +92,12 @@ class Parking:
                 return
             self._noted.pop(job, None)
             try:
-                remove_tree(self._folder / job)
+                remove_tree(self.folder / job)
             except OSError as error:
-                log.warning("Job %s: cannot remove %s: %s", job, self._folder / job, error)
+                log.warning("Job %s: cannot remove %s: %s", job, self.folder / job, error)
 
     def _write(self, job: JobId, note: Note, output: dict[Stream, Iterator[memoryview]]) -> None:
-        folder = self._folder / job
+        folder = self.folder / job
         with self._lock:
             self._noted[job] = note.proposal.checkpoint
         remove_tree(folder)
@@ -129,7 +129,7 @@ class Parking:
             if proposal.carries_output:  # the rest's receipts would lead nowhere without those of that
                 receipts.update(await upload_carried(self._store, vault, job, checkpoint, uploads))
             for stream in filter(sizes.get, Stream):
-                facts = job, checkpoint.epoch, stream, uploaded.head(stream), self._folder / job / stream
+                facts = job, checkpoint.epoch, stream, uploaded.head(stream), self.folder / job / stream
                 send = partial(vault.upload_output, *facts, 0, sizes[stream], uploaded=uploaded, pacer=pacer)
                 sent = await with_retries(job, send)
                 if sent[-1].after != proposal.output.head(stream):
@@ -140,7 +140,7 @@ class Parking:
         return replace(proposal, receipts=in_order, carries_output=False)
 
     def _notes(self) -> Iterator[tuple[JobId, Note]]:
-        for folder in sorted(self._folder.glob("*")):
+        for folder in sorted(self.folder.glob("*")):
             job = folder.name
             try:
                 note = _read(folder / _NOTE)

@@ -24,6 +24,7 @@ from tidepool.drivers.sandbox.software_links import laid_entries, lay_links
 from tidepool.files.blobs import DAMAGED_SUFFIX, BlobFolder
 from tidepool.files.bundle import Entry, read_index, read_manifest
 from tidepool.files.unpack import unpack
+from tidepool.host.inputs.kept import KeptBundles
 from tidepool.host.inputs.opened_files import Pids
 from tidepool.host.inputs.own_inputs import OwnInputs
 from tidepool.host.inputs.partial_bundles import PartialBundle
@@ -100,7 +101,9 @@ class Inputs:
         on_damage: Callable[[str], None] = lambda _: None,
         lent_disk: float = inf,
         shared: SharedInputs | None = None,
+        kept: KeptBundles | None = None,
     ) -> None:
+        self._kept = kept
         self._shared = shared
         self._lent_disk = lent_disk
         self._on_damage = on_damage
@@ -164,6 +167,8 @@ class Inputs:
         async with AsyncExitStack() as lent:
             for bundle in spec.mounted:
                 cached = await lent.enter_async_context(self._using(order.job, bundle, is_mounted=True))
+                if self._kept and order.record.saved and not cached.unpacked:
+                    await in_thread(self._kept.bring_back, order.job, bundle.digest, cached.blobs.path)
                 folders[bundle] = await self._unpacked(order, bundle, cached, excess)
                 lent.callback(self._take_back, cached, folders[bundle])
                 if bundle in (spec.software, spec.root) and not spec.campuses:
@@ -308,6 +313,13 @@ class Inputs:
                 else:
                     cached.idle.remove(files)
                     self._discard(cached, files)
+
+    async def keep_for_parked(self) -> None:
+        """Before the agent stops, which empties the cache."""
+        for digest, cached in list(self._cached.items()):
+            for job in list(cached.mounted_by):
+                if self._kept:
+                    await in_thread(self._kept.keep, job, digest, cached.blobs.path)
 
     def forget(self, job: JobId) -> None:
         """It was removed. What no other job has used goes at the next `trim`, unless it lingers."""
