@@ -7,7 +7,7 @@ import subprocess
 import pytest
 from msgspec.structs import replace
 
-from tidepool.drivers.sandbox.guards import host_disk, space
+from tidepool.drivers.sandbox.guards import host_disk, space, usage
 from tidepool.model.job import Cause, Outcome
 
 MIB = 1 << 20
@@ -125,7 +125,9 @@ def xfs(mount, tmp_path):
 
 async def test_nor_does_what_xfs_has_added_unasked(start, xfs):
     grow = "exec 3>log; head -c 35MiB /dev/zero >&3; stat -c %b log"
-    job = await start(f"{grow}; fallocate -l 70MiB big", work=xfs / "a", disk=110 * MIB)
+    job = await start(f"{grow}; {WAIT}; fallocate -l 70MiB big", work=xfs / "a", disk=110 * MIB)
+    await job.reach_safe_point()
+    assert usage.check_disk("bwrap", job.launch, []) is None  # as a sample does in time
     assert await job.finish() == Outcome(Cause.EXITED, 0)
     assert int(job.stdout) * 512 > 40 * MIB
 
