@@ -1,6 +1,6 @@
 """Every orderly stop ends in a last capture, in whatever order its causes come (rule 19)."""
 
-from itertools import combinations, permutations, product
+from itertools import combinations, pairwise, permutations, product
 
 import pytest
 from msgspec.structs import replace
@@ -14,11 +14,14 @@ from tidepool.model.host_messages import News, Parked, Phase, Stay
 from tidepool.model.job import (
     Cause,
     Checkpoint,
+    Head,
     JobState,
     Outcome,
     Output,
     Proposal,
+    SegmentReceipt,
     Stamp,
+    Stream,
     Trial,
 )
 from tidepool.model.spec import GIB, VM, JobSpec, Resources
@@ -269,3 +272,15 @@ def test_a_shutdown_waits_for_a_parked_jobs_output_only_while_a_broker_answers()
     assert stays(host, is_heard=True) == 599
     host.tell(events.CutOff(is_so=True))
     assert stays(host, is_heard=True) == 20
+
+
+def test_receipts_from_an_earlier_outage_do_not_pass_for_a_later_captures():
+    host, heads = running(), [Head(), Head(1, "a"), Head(2, "b")]
+    earlier, later = (SegmentReceipt(Stream.STDOUT, *each, "seal") for each in pairwise(heads))
+    host.step(events.OutputVouched, (earlier,))
+    host.step(events.SafePoint)
+    proposal = Proposal(FIRST, Output(heads[2]), (earlier,), 1, 1, 0.0, 0.0, carries_output=True)
+    host.step(events.Captured, proposal, events.Copy(FIRST, 0, 0, in_memory=True))
+    assert host.core.owes_receipts("7")
+    host.step(events.OutputVouched, (earlier, later))
+    assert not host.core.owes_receipts("7")
