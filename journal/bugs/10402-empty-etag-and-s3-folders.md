@@ -1,6 +1,6 @@
 # 10402: an empty `ETag` kept an old file, and an S3 folder arrived as an empty file
 
-State: fixed. Found by independent testing against real servers.
+State: fixed, but where a server's answer gives no sign. Found by independent testing against real servers.
 
 **Seen.** rclone over a store without hashes gives every file the `ETag` `""`, and confirms it. SeaweedFS answers GET of a folder with 200 and no bytes. A redirect to a sign-in page arrived as the input too.
 
@@ -13,3 +13,5 @@ State: fixed. Found by independent testing against real servers.
 **Cost.** A page that is wanted must be named by its final address. A sign-in page that is served with 200 under a name without a suffix cannot be told from a page that is wanted, and still arrives.
 
 **Test.** `test_an_etag_that_hides_a_change_keeps_no_old_file`, `test_an_s3_folder_is_not_an_empty_file` and `test_a_web_page_does_not_pass_for_the_file`.
+
+**Still open.** That sign-in page is an expected failure in `tests/api/test_origins.py`. So is a file that changes and keeps its `ETag`, time and length, which only fetching it for every job would show.

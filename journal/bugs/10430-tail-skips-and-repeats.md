@@ -1,6 +1,6 @@
 # 10430: `tail -f` skipped, repeated or stopped showing lines, with no word
 
-State: fixed. Found by independent testing of the commands.
+State: fixed, but for the cost below. Found by independent testing of the commands.
 
 **Seen.** It repeated lines after a restore to before its start, skipped the start of a file that appeared, missed a file that was replaced at the job's end or changed at its top, and lost lines of a rotated log.
 
@@ -11,3 +11,5 @@ State: fixed. Found by independent testing of the commands.
 **Cost.** A follower of a file under 16 KB reads it whole twice a second. A larger file that is changed in place above its last kilobyte, and grows within the same look, still passes for one that has only grown.
 
 **Test.** `tests/client/test_following_a_file.py`.
+
+The change in a large file that also grows is an expected failure there.

@@ -40,3 +40,5 @@ Independent testing found that a working subshell could pass for the monitor in 
 ## Attempt
 
 Believing more loops to be endless killed real workers ([7303](7303-a-worker-passes-for-a-monitor.md)), so that rule is now narrower. A helper that logs, and that the rule does not cover, still fails its job.
+
+The forgotten helper is an expected failure, the last of `tests/runtime/test_leftovers.py`.

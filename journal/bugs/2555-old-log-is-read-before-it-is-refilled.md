@@ -33,3 +33,5 @@ Otherwise the job fails, with its results, and the lines are in `.tidepool-earli
 So a script that has looked at an emptied log cannot succeed, whether it then removes the log, adds to it or leaves it. The copies have the format of 0.5, so a snapshot that holds some still ends rightly.
 
 The price is that a finished stage's `>log` now fails aloud, where 0.5 mended it. Refusing all such checkpoints was tried first, and dropped: stored data must open.
+
+That price is an expected failure, the last of `tests/snapshot/test_checkpoints_of_0_4.py`.

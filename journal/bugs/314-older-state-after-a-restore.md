@@ -1,6 +1,6 @@
 # 314: after a restore, a job whose holders were away went on from an older state
 
-State: fixed.
+State: fixed, at the price of held jobs.
 
 **Found by.** The manual, which admitted it.
 
@@ -30,3 +30,5 @@ Joins then count towards the 4,000 withdrawals that are kept. The test is `test_
 
 **Brokers of 0.5.0 logged no joins,** so a roll of hosts from their time may be short. A leader now marks the ledger while every broker logs them. Without that mark, jobs that would wait for every host wait for their owners.
 That costs a `release` after a restore of an older backup, if a controller was lost or restarted too. The test is `test_jobs_go_on_by_themselves_only_if_the_lost_ledger_logged_who_joined`.
+
+**Still open.** Jobs that stay held while any host is off are an expected failure in `tests/broker_core/test_core_known_limits.py`.

@@ -68,3 +68,5 @@ Trusting the address only for the taker's descendants left the same bug between 
 **Cost.** A job that locks, maps, closes and forks is not saved while both have the mapping. Python's `mmap` keeps a descriptor. Failing only when the lock is contested would also fail each true copy, and that costs more than a decline.
 
 Tests: tests/snapshot/test_mapped_locks.py, and "POSIX locks through an inherited descriptor" in tests/snapshot/test_shared_state.py.
+
+The sound job that is failed is an expected failure, the last of `tests/snapshot/test_mapped_locks.py`.

@@ -106,3 +106,5 @@ So the job now goes back whenever the engine interrupts an `open` that it did no
 |---|---|
 | Exempt it if no FIFO's name has changed | Not built. Another thread could still miss the waiter, and a moved folder leaves no time on its FIFOs. |
 | Interrupt a running thread only once it has slept, or has computed without sleeping | Not built. It would tell, but CPU time shows only at ticks, so every snapshot would wait for each running thread. A wait that began after that look would still send the job back. |
+
+**No test.** A loop is sent back only if the engine's interrupt falls within an `open`, which a test cannot force. `test_a_loop_of_new_fifos_is_saved` bounds how often.

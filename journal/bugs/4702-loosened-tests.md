@@ -50,3 +50,5 @@ The expected failures of 314, 780 and 5520 were replaced by tests that supply a 
 A last reading found two more that were weaker, and both are strict again. `drills/procedures/reading_back.py` accepted a hold as ended without checking that the job had ended. The oracle allowed one capture's number to be out of turn more than once.
 
 New tests were once written over `test_site_crowds.py`, whose six were lost unnoticed until a second reading. They are back, and pass.
+
+**No test.** It is a fault of tests, and not of the product.

@@ -22,3 +22,5 @@ State: partly fixed. Found by independent review of 0.5.0. See also [the earlier
 `test_scrubbing_repairs_what_nobody_reads[packed]` failed once under a load of 200. By reading, a late copy and the catch-up each stored the blob, and the test spoiled only the second, which needs no repair. The tests that spoil a blob now wait for its copies first.
 
 `test_a_signal_during_the_exit_changes_nothing` failed once under load, with an exit of 139. That was [8100](8100-an-end-judged-before-its-exit-was-heard.md).
+
+**No test.** These are faults of tests, which show only by chance.

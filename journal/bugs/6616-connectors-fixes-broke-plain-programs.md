@@ -17,3 +17,5 @@ Each fix sent or imposed more, and each such value could be wrong in the job.
 **Kept.** An absolute path in a cache travels as one in a variable does, and fails aloud. A file among the `inputs` that the script writes between calls, other than its own output, is sent again for each.
 
 **Tests.** `test_what_travels_with_a_call_does_it_no_harm`, `test_a_helpers_values_keep_their_identities_and_places`, and `test_a_set_arrives_in_its_order_as_a_subclass`.
+
+`test_a_set_arrives_as_a_plain_one` is an expected failure.

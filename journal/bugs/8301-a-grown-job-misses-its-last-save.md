@@ -38,3 +38,5 @@ A job that grew from 20 s of its link to 120 still missed. So hosts now report w
 That did not make the expected failure pass: its draft had shown the new size, but took so long to arrive that the next capture was too late. So a job that is late first saves a draft that a holder has.
 
 **If the power is cut,** a crowd loses much in any of these ways, where an orderly shutdown now [waits for it](../reboots.md): the worst 5% of its jobs had over 85 minutes unsaved in most runs.
+
+**No test.** The crowd's loss is a figure from long simulations.

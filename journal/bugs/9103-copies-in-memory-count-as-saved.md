@@ -1,6 +1,6 @@
 # 9103: copies in a host's memory count as saved
 
-State: fixed.
+State: fixed, but for the limit below.
 
 **Found by** starting a pool in `/dev/shm`. Its hosts were called safe, because the check asked only whether a refused write would be seen. A lab that boots from the network would have lost its copies each morning.
 
@@ -10,3 +10,5 @@ A local pool is excepted from the last, since its ledger is on the same machine.
 **Limit.** A guest cannot tell that its virtual disk is in its hypervisor's memory.
 
 **Tests.** `tests/host/test_safeguards.py` and `tests/site/test_site_unsafe_hosts.py`.
+
+**No test.** The limit lies outside the machine: nothing that a guest can read differs, so a test could not set it up.

@@ -22,3 +22,5 @@ The job of 4.2 GB now pauses for 3.7 to 4.4 s, and came back with every page rig
 **Cost.** A manifest may take 224 MB, and not 64. A host of 0.5.1 refuses a copy with more blocks than it could have saved.
 
 **Tests.** `tests/snapshot/test_scattered_pages.py`.
+
+**No test.** What is left is a time, for a job of several GB.

@@ -1,6 +1,6 @@
 # 921: putting the newest disk back erased its ledger
 
-State: fixed.
+State: fixed, but for a twin's checkpoint.
 
 **Found by** independent testing of the fix of 313. After `recover --without`, the pool halted and asked for the newest ledger. Its broker was started, joined the halted generation and deleted its own ledger unread.
 
@@ -69,3 +69,5 @@ A trial made each merge wait until every broker answered. That was safe, but a p
 
 Built, landed and undone: a twin's write gave the ledger a format that 0.5.0 refuses. Real brokers of 0.5.0 refused it, and the twin's output outlasted them.
 But 0.5.0 reads that only once it has won a term, and then exits with its member. In independent testing, stopping one broker of three thus took the pool down.
+
+**Still open.** The twin's missing checkpoint is an expected failure in `tests/broker_core/test_core_known_limits.py`.

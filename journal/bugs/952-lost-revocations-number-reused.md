@@ -1,6 +1,6 @@
 # 952: after a restore, any cancellation hid a revocation that only the administrator's client knew of
 
-State: fixed.
+State: fixed, but for the limit below.
 
 **Found by** independent testing of the fixes for 706 and 766.
 
@@ -12,3 +12,5 @@ The same mistake was in a revocation on a disk that is not yet confirmed: if the
 **Limit.** The log forgets all but the latest 4,000. If as many are made between the restore and the administrator's first request, the client's number passes for a forgotten one.
 
 **Tests.** The first and third in `tests/broker_core/test_core_revocation_log.py`.
+
+The limit is an expected failure in `tests/broker_core/test_core_known_limits.py`.

@@ -99,7 +99,7 @@ def test_without_salvage_an_older_checkpoint_does_not_pass_for_a_cancelled_jobs_
     assert done.returncode == 1 and f"Every copy of checkpoint {last} is gone" in done.stderr
 
 
-@pytest.mark.xfail(strict=True, reason="1120: holders delete a checkpoint once it is in the vault")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="1120: holders delete what the vault has")
 def test_a_failed_jobs_last_checkpoint_outlasts_the_loss_of_every_vault(up):
     world = up()
     world.run("hold", job := count(world))

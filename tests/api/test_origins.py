@@ -346,3 +346,21 @@ def test_a_scripts_export_is_a_file_however_it_is_labelled_and_dated(ada, origin
 
     origin.files = {"/pub/a.csv": redirect("get.php?id=3"), "/pub/get.php": export}
     assert content(ada.upload_data(f"{origin.url}/pub/a.csv")).startswith(b"a,")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="10402: the server says that nothing changed")
+def test_a_file_that_keeps_its_etag_time_and_length_is_fetched_again(ada, origin, content):
+    def serve(handler):
+        is_same = handler.headers["If-None-Match"] == '"1"'
+        answer(handler, b"" if is_same else body, 304 if is_same else 200, ETag='"1"', Last_Modified=MONDAY)
+
+    origin.files["/pub/a"] = serve
+    for body in (b"old", b"new"):
+        assert content(ada.upload_data(f"{origin.url}/pub/a")) == body
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="10402: it may be a page that is wanted")
+def test_a_sign_in_page_under_the_files_own_name_is_refused(ada, origin):
+    page = b"<!DOCTYPE html><form>"
+    origin.files["/pub/a"] = lambda handler: answer(handler, page, Content_Type="text/html")
+    refusal(Code.INVALID, ada.upload_data, f"{origin.url}/pub/a")

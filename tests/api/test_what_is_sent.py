@@ -94,7 +94,7 @@ def test_an_input_just_saved_by_an_editor_is_not_waited_for(ada, tmp_path, caplo
     assert "may still write" not in caplog.text
 
 
-@pytest.mark.xfail(strict=True, reason="4612: a writer that has closed its file and awaits input is not seen")
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="4612: such a writer is not seen")
 def test_an_input_whose_writer_rests_with_it_closed_is_refused(ada, tmp_path):
     script = ["sh", "-c", "echo 1 >>log; echo; read _; echo 2 >>log"]
     with subprocess.Popen(script, cwd=tmp_path, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as writer:

@@ -110,3 +110,8 @@ def test_a_rotated_log_is_read_to_its_end():
 @pytest.mark.parametrize("lines", [None, 1])
 def test_the_end_comes_from_the_results(result, lines):
     assert followed([(1, LONG)], lines, result) == (b"1999\n" if lines else LONG) + result.removeprefix(LONG)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="10430: it passes for one that has only grown")
+def test_a_change_at_the_top_of_a_large_file_that_also_grows_is_seen():
+    assert b"new\n" in followed([(1, b"old\n" + LONGER), (1, b"new\n" + LONGER + b"more\n")])

@@ -126,3 +126,10 @@ def test_login_replaces_a_file_of_the_pools_former_key_and_not_another_pools(tmp
     old = ClientConfig.load(file := broker.path / "admin.toml")
     _require_replaceable(file, old, rekey.new_keys(broker).authority)
     refused(Code.CONFLICT, _require_replaceable, file, old, other.pool_keys().authority)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="11204: the thief has all that we had")
+def test_a_node_that_was_off_does_not_follow_the_thief_of_the_old_key():
+    (first, stolen), (thiefs, _) = (authority.new_authority("Tidepool") for _ in range(2))
+    forged = Succession((first, thiefs), (authority.sign_successor(stolen, thiefs),))
+    refused(Code.UNAVAILABLE, forged.after, first)

@@ -186,3 +186,8 @@ async def test_one_that_the_host_keeps_from_printing_is_not_idle(start, brief):
     until = time.monotonic() + 4
     job = await start("seq 100000 &", may_print=lambda: time.monotonic() > until)
     assert (await job.finish(), len(job.stdout.split())) == (Outcome(Cause.EXITED, 0), 100000)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="2553: it looks like a worker that rests")
+async def test_a_forgotten_helper_does_not_fail_a_sound_job(start, brief):
+    assert (await (await start("sleep 500 & echo done")).finish()).is_success

@@ -96,3 +96,8 @@ async def test_the_logs_that_a_checkpoint_of_files_noted_are_still_watched(resum
     saved = {each.name: each.read_bytes() for each in old.iterdir()}
     result = await resumed("", f"echo new {writing}noted; {MOVE}; rm log; ls -A", **saved)
     assert (len(saved), result.outcome.exit_code, result.stdout) == (2, code, "noted\n")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="2555: every refill would race with the script")
+async def test_a_finished_stage_may_empty_its_log_again(resumed):
+    assert (await resumed("finished 1 /work/log", f"true >log; {MOVE}")).outcome == SUCCESS

@@ -211,3 +211,8 @@ async def test_once_the_descriptor_is_closed_an_address_decides_nothing(start, c
     assert await job.at_move()
     with pytest.raises(Declined, match="One of several mappings"):
         await job.save()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="4201: its descriptor is in doubt")
+async def test_a_restored_job_may_lock_a_file_that_it_has_mapped_very_often(moved):
+    await moved(f"{PROGRAM}{TAKERS['flock']}{TOOLS}{MANY}; move(); take(file)")

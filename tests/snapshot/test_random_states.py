@@ -12,6 +12,7 @@ from pathlib import Path
 import pytest
 
 from tidepool.checkpoint.tree import remove_tree
+from tidepool.drivers.interface import Declined
 from tidepool.model.job import Cause, Outcome
 
 INPUTS = {"states.py": Path(__file__).with_name("random_states.py").read_text()}
@@ -58,7 +59,7 @@ move(), print("restored")"""
     assert await moved(program) == "restored\n"
 
 
-@pytest.mark.xfail(strict=True, reason="5112: the engine cannot copy these queues, so they are declined")
+@pytest.mark.xfail(strict=True, raises=Declined, reason="5112: the engine cannot copy these queues")
 @pytest.mark.parametrize(
     "state",
     [

@@ -1,0 +1,100 @@
+"""Jobs that wait, go unsaved or repeat work, though the pool has hosts to spare."""
+
+import pytest
+
+from drills.chaos.layout import MIB, grid
+from tests.chaos.scripted import Pool
+from tests.site.test_site_alone import cut_off
+from tests.site.test_site_drains import drain
+from tests.site.test_site_furthest_work import reclaim
+from tests.site.test_site_open_bugs import open_bug
+from tests.site.test_site_reboots import HEAVY, new_pool, reboot
+from tidepool.broker.core.schema import Account
+from tidepool.model.fleet import CampusPlan, LabPlan
+
+
+@open_bug("11206: all of its copies are on its own campus")
+def test_a_job_goes_on_elsewhere_when_its_whole_campus_loses_power():
+    pool = Pool((*grid("north", 3, 1), *grid("south", 3, 1)))
+    job = pool.saved_job()
+    campus = pool.runner(job).desktop.campus
+    for machine in pool.machines.values():
+        if machine.desktop.campus == campus:
+            machine.power_off()
+    pool.until(lambda: len(pool.starts(job)) == 2, 900)
+
+
+@open_bug("11207: one of the two holders must keep its disk")
+def test_a_job_is_saved_while_only_erased_labs_are_on():
+    pool = new_pool("abc")
+    for name in ("north-d1", "north-d2"):
+        pool.machines[name].power_off()
+    pool.run(30)
+    job = pool.submit()
+    pool.until_state(job, "running")
+    pool.until_saved(job, 900)
+
+
+@open_bug("11208: it could save only by running on")
+def test_a_reclaimed_job_that_saves_itself_repeats_nothing():
+    pool = Pool(imitates_snapshots=True)
+    job = pool.saved_job(checkpoint="exit", checkpoint_every=100.0)
+    pool.run(50)
+    first = pool.starts(job)[-1]
+    reclaim(first.machine)
+    pool.until(lambda: pool.starts(job)[-1] is not first)
+    assert pool.starts(job)[-1].began_with == first.lines
+
+
+@open_bug("11209: it runs on while its save is sent")
+def test_a_move_over_thin_links_repeats_only_seconds():
+    thin = tuple(LabPlan(f"north-{lab}", link=MIB) for lab in "abcd")
+    pool = Pool(grid("north", 4, 1), (CampusPlan("north", labs=thin),), imitates_snapshots=True)
+    job = pool.saved_job(HEAVY, 600, checkpoint_every=None)
+    first = pool.starts(job)[0]
+    drain(pool, first.machine.node)
+    pool.until(lambda: len(pool.starts(job)) == 2, 900)
+    assert len(first.lines) - len(pool.starts(job)[1].began_with) < 10
+
+
+@pytest.mark.parametrize(
+    "seconds", [700, pytest.param(10, marks=open_bug("11210: it has no epochs before the job's next save"))]
+)
+def test_a_controller_that_restarted_before_a_cut_restores_a_lost_job(seconds):
+    pool = Pool(grid("north", 5, 2), imitates_snapshots=True)
+    job = pool.saved_job(checkpoint_every=600.0)
+    for controller in pool.controllers.values():
+        controller.process.kill()
+        controller.start()
+    pool.run(seconds)
+    cut_off(pool)
+    pool.run(60)
+    pool.runner(job).power_off()
+    pool.until(lambda: len(pool.starts(job)) == 2, 600)
+
+
+@pytest.mark.parametrize(
+    "seconds", [30, pytest.param(2, marks=open_bug("11211: only the vault can take its output"))]
+)
+def test_a_job_that_is_parked_early_in_a_cut_repeats_nothing(seconds):
+    pool = Pool(grid("north", 5, 2), imitates_snapshots=True)
+    job = pool.saved_job(checkpoint_every=600.0)
+    pool.run(100)
+    first = pool.starts(job)[0]
+    cut_off(pool)
+    pool.run(seconds)
+    reboot(pool, first.machine, 20)
+    pool.until(lambda: len(pool.starts(job)) == 2, 600)
+    assert pool.starts(job)[1].began_with == first.lines
+
+
+@open_bug("11214: the leader charges only what it knows to be running")
+def test_work_that_is_kept_from_a_long_cut_is_charged():
+    pool = Pool(grid("north", 3, 1))
+    job = pool.saved_job()
+    cut_off(pool)
+    pool.run(600)
+    pool.heal()
+    pool.finish(job)
+    [usage] = pool.leader.meter.report(Account("ada", False, 1, 0), None, None).users
+    assert usage.slot_seconds > 600
