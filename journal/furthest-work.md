@@ -25,4 +25,12 @@ Each had its own clock, and whichever ran out first destroyed the work. Trials h
 ## Wrong guesses
 
 - Five minutes for any last capture kept a job with 2 s of work waiting beside a free host that could not resume it (seeds 671038 and 671058 of `--cut-offs --dear-writes --reboots --sharing`). They are now given only while a copy is on its way, and finds one.
+- Each level of a line that could not be saved was awaited afresh, for its whole work (seed 183 of `--long-jobs`). The clock now carries over when a trial is dropped. That line should never have begun, as its host was the pool's only one that is not erased.
+- A leaving host stays for a lost job's capture, and a job that only that host could run waited for it, so no clock ran (seeds 140004062 and 140004082 of `--workflows --restricted --reboots`). That wait now counts, and the epoch is closed after it.
 - Two hosts having a capture was taken to mean that it was about to be saved. One can be the runner's own, and the job then waited for ever (seed 86 of `--long-jobs`).
+
+## Left
+
+- Nothing runs beside a silent trial if the draft that it started from is in reach and none of its own is. It is awaited as long as ever, but the job stands still meanwhile.
+- A job's work is not kept if no two other labs could ever hold it, as while all the others are drained.
+- A job's growth is not recorded while its campus has no broker, so a restore then is placed by its old size.

@@ -8,7 +8,7 @@ State: fixed. It cost time, and no answer.
 
 **First fix.** It was awaited for a tenth of the work that only it had, and 90 s at most, while the job stood still. A longer silence still cost all that work.
 
-**Fix.** If no draft of its line is in reach, a trial from the save starts beside it, as beside a silent runner, and the same rule says which of the two keeps the job. If one is, the job goes on from that after the short wait, and loses only the silent trial's own work.
+**Fix.** If no draft of its line is in reach, a trial from the save starts beside it, as beside a silent runner, and the same rule says which of the two keeps the job. If only an earlier instance's is, the job waits as long as that rule would, by the trial's own work, and then goes on from that.
 A line that a cut-off campus hands in also closed another campus's trial that was further. The controller now compares their latest drafts, and takes that line in only if it is ahead, or once that trial is lost.
 
 **Test.** `tests/site/test_site_furthest_work.py`: a silent trial. `tests/site/test_site_long_cuts.py`: a line that is handed in.

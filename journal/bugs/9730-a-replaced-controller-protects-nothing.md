@@ -14,3 +14,6 @@ A controller that restarts during a cut is as idle, since it has no records. Bot
 | Wait longer before a campus goes to a controller elsewhere | Not built. It breaks the 5 s of a failover. |
 
 Its strict expected failure is in `tests/site/test_site_alone.py`. The drill now loses answers for only 1.5 s before the cut, so that it meets [9720](9720-a-save-in-flight-discards-a-cut-off-line.md), for which it was written.
+
+**Looked at again** with [rule 17](../furthest-work.md), and still not built. Epochs are no obstacle: the ledger never reuses a block that it has lent, even to an earlier controller. Records are. Any write under the later controller makes the earlier one's orders stale for that job,
+hosts' records are not signed, and hosts would have to obey an older generation, against rule 9. What was mended is the end of such a cut: a runner's parked capture is taken up though the numbers before it were never answered, and no epoch is closed while the campus's hosts are still calling.

@@ -127,3 +127,16 @@ def test_a_hold_of_a_reclaimed_job_is_met_by_its_last_capture():
     done = hold(pool, job)
     assert held_with(pool, job) >= done
     assert record(pool, job).save_request is None
+
+
+@pytest.mark.parametrize("is_back", [True, False])
+def test_a_hold_waits_for_a_silent_host_as_long_as_a_takeover_would(is_back):
+    job = with_an_old_save(pool := new_pool())
+    pool.until(lambda: pool.status(job).draft_age_seconds > 20)
+    (runner := pool.runner(job)).pause()
+    done = hold(pool, job)
+    pool.run(10)
+    if is_back:
+        runner.resume()
+    pool.until_state(job, "held", 90)
+    assert (held_with(pool, job) >= done, record(pool, job).save_request is None) == (is_back, is_back)

@@ -13,6 +13,7 @@ from tests.site.test_site_reboots import new_pool, reboot, reboot_all, repeated,
 from tests.site.test_site_trials import CRAWLING, history, queued_trial
 from tidepool.host.core.events import Lending, PassedLimit
 from tidepool.model.errors import TidepoolError
+from tidepool.model.fleet import CampusPlan
 from tidepool.model.job import Cause, Outcome
 from tidepool.model.line import MOST_TRIALS
 from tidepool.model.views import EditRequest
@@ -190,3 +191,20 @@ def test_a_silent_trial_is_awaited_as_a_runner_is_with_another_beside_it(is_back
         assert repeated(pool, job) > 0
     pool.finish(job)
     assert [each.on_trial for each in history(pool, job)] == [False, not is_back, is_back]
+
+
+def test_a_silent_trial_whose_origin_is_in_reach_is_awaited_by_its_own_work():
+    pool = Pool(grid("north", 4, 1), imitates_snapshots=True)
+    job = pool.saved_job(replace(LONG, size=32 * MIB, delta_size=32 * MIB))
+    pool.run(2)
+    pool.extra_prepare_seconds = 2.0
+    reclaim(pool.runner(job))
+    pool.until(lambda: record(pool, job).trial)
+    pool.call(lambda core: core.members.apply_plans((CampusPlan("north", host_link=1000),)))
+    pool.run(100)
+    (trial := pool.starts(job)[1]).machine.pause()
+    assert record(pool, job).trial.ticket == trial.ticket
+    pool.run(30)
+    trial.machine.resume()
+    pool.run(5)
+    assert trial.is_executing and len(pool.starts(job)) == 2

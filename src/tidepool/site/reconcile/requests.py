@@ -47,8 +47,17 @@ def answer_for_lost(state: CampusState, job: Job, lost: Host, *, has_work: bool)
     asked = job.save.asked
     if asked is None or state.detector.verdict(lost) is Verdict.UNKNOWN or job in state.dirty:
         return
-    if not has_work or is_overdue(job, asked, "", state, is_in_hand=True):
+    if is_overdue(job, asked, "", state, is_in_hand=True) if has_work else not awaits_host(state, job, lost):
         answer(state, job)
+
+
+def awaits_host(state: CampusState, job: Job, lost: Host) -> bool:
+    """A hold closes the epoch, so it waits for a silent host as long as a takeover would."""
+    asked = job.save.asked
+    if not (asked and job.record.pending_hold) or state.detector.verdict(lost) is not Verdict.SUSPECT:
+        return False
+    patience = min(state.tuning.trial_seconds(asked.at_risk), max(asked.at_risk, LEAST_SECONDS))
+    return not (state.is_cut_off(job) or state.clock.reached(lost.since + patience))
 
 
 def answer(state: CampusState, job: Job) -> bool:

@@ -132,7 +132,9 @@ class Running:
             job, runner, resumes_after(job, ending), is_dead=bool(ending) or verdict is not Verdict.SUSPECT
         ):
             return True
-        if ending and ending.outcome.cause is Cause.LOST and requests.answer(state, job):
+        if not ending and requests.awaits_host(state, job, runner):
+            self._restoring.enter(job, RunPhase.GRACE)
+        elif ending and ending.outcome.cause is Cause.LOST and requests.answer(state, job):
             pass  # first, as an end fails any request
         elif instance and ending and (ending.output or not self._goes_untold(job, runner, instance, ending)):
             self._end(job, placement, runner, instance, ending)

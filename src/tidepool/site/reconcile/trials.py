@@ -17,7 +17,7 @@ from tidepool.site.copies.saving import Saving, find_draft
 from tidepool.site.fleet import Host
 from tidepool.site.job import Job, RunPhase
 from tidepool.site.placement.disk import disk_that_no_host_lends
-from tidepool.site.reconcile import reasons
+from tidepool.site.reconcile import reasons, requests
 from tidepool.site.reconcile.moves import move_from_cut_off, wanted_move
 from tidepool.site.reconcile.rescue import OF_HOSTS, Rescue, resumes_after
 from tidepool.site.reconcile.restoring import Restoring
@@ -25,7 +25,6 @@ from tidepool.site.reconcile.returns import parked_on
 from tidepool.site.state import CampusState
 
 LEAST_LEAD_SECONDS = 0.1
-PAUSE_SHARE = 0.1  # of the work that only a silent trial has
 
 
 class Trials:
@@ -226,6 +225,8 @@ class Trials:
             return True
         if is_dead:
             self._drop(job, host)
+        elif requests.awaits_host(state, job, host):
+            self._restoring.enter(job, RunPhase.GRACE)
         elif self._is_all_at_stake(job, host):
             self._restoring.step(job, host, is_dead=False)  # beside it, as beside a silent runner
         elif self._may_be_paused(job, host):
@@ -241,9 +242,9 @@ class Trials:
         return not has_draft and job.unsaved_seconds(host.since) > state.tuning.recheck_seconds
 
     def _may_be_paused(self, job: Job, host: Host) -> bool:
-        """A start from a draft below it would close it, so it is worth a part of its own work."""
+        """A start from a draft below it would close it, so that waits as long as a takeover would."""
         at_stake = host.since - (job.run.started_at or host.since)
-        patience = min(PAUSE_SHARE * at_stake, self._state.tuning.pause_seconds)
+        patience = min(at_stake, self._state.tuning.trial_seconds(at_stake))
         return not self._state.clock.reached(host.since + patience)
 
     def _drop(self, job: Job, host: Host, why: str = "") -> None:
