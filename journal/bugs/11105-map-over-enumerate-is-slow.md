@@ -6,7 +6,7 @@ State: fixed. Found by an independent check of the fix of 10420.
 
 **Cause.** Only a short list of types was known to run none of the user's code.
 
-**Fix.** `iterables.py` looks through what an iterator wraps, and accepts searches of files and generator expressions that call nothing.
+**Fix.** `iterables.py` looks through what an iterator wraps, and accepts searches of files and generator expressions that can run none of the user's code.
 
 **Cost.** Any other generator still costs a packing for each call, since it may change what the calls see.
 

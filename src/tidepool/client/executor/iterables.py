@@ -38,7 +38,30 @@ _PASSES_ITEMS_ON = re.compile(  # and lets each outlast the next, as `groupby` d
     r"\w*iterator|o?dict_\w+|zip|zip_longest|enumerate|reversed|islice|count|product|permutations|combinations\w*"
 )
 _LIBRARIES = "builtins", "itertools", "collections", "_collections", "numpy", "pandas"
-_HARMLESS = "STORE_FAST", "CALL_INTRINSIC"
+# Any operator on an object may be the user's code.
+_OF_A_LOOP = (
+    *(
+        "RETURN_",
+        "POP_TOP",
+        "RESUME",
+        "FOR_ITER",
+        "END_FOR",
+        "POP_ITER",
+        "YIELD_VALUE",
+        "JUMP_BACKWARD",
+        "RERAISE",
+    ),
+    *(
+        "LOAD_FAST",
+        "STORE_FAST",
+        "LOAD_CONST",
+        "LOAD_SMALL_INT",
+        "BUILD_TUPLE",
+        "BUILD_LIST",
+        "CALL_INTRINSIC",
+    ),
+)
+_NAMES = {"LOAD_GLOBAL", "LOAD_DEREF", "COPY_FREE_VARS"}
 _LISTS_FILES = "pathlib", "glob", "os"
 
 
@@ -58,18 +81,13 @@ def is_inert(iterable: Any) -> bool:
 
 
 def _only_selects(generator: Any) -> bool:
-    """A search of files, or an expression with one loop that calls nothing, not even a property."""
+    """A search of files, or an expression that only groups its items or does arithmetic on a range."""
     if not (frame := generator.gi_frame):
         return True
     if frame.f_globals.get("__name__", "").partition(".")[0] in _LISTS_FILES:
         return True
-    steps = [each.opname for each in dis.get_instructions(frame.f_code)]
-    acts = any(
-        each.startswith(("CALL", "STORE_", "LOAD_ATTR")) for each in steps if not each.startswith(_HARMLESS)
-    )
-    return (
-        ".0" in frame.f_locals
-        and not acts
-        and steps.count("FOR_ITER") == 1
-        and is_inert(frame.f_locals[".0"])
-    )
+    steps, source = {each.opname for each in dis.get_instructions(frame.f_code)}, frame.f_locals.get(".0")
+    others = {each for each in steps if not each.startswith(_OF_A_LOOP)}
+    is_arithmetic = type(source) is type(iter(range(0))) and others <= {"BINARY_OP"}
+    loops = sum(each.opname == "FOR_ITER" for each in dis.get_instructions(frame.f_code))
+    return source is not None and loops == 1 and (is_arithmetic or others <= _NAMES) and is_inert(source)
