@@ -2,8 +2,8 @@
 
 State: open. No fix was tried.
 
-**Found by** independent review of 0.6.0's records, in [the checks of departures](../promises-of-departures.md#what-is-left). A scripted job that ran for 1,100 s, 1,000 of them in a cut, was charged 396.
+**Found by** independent review of 0.6.0's records, in [the checks of departures](../promises-of-departures.md#what-is-left). A scripted job that ran through a cut of 600 s was charged 3 s. With another campus standing in, one was charged 396 s of 1,100.
 
-**Cause.** The leader charges each second for the jobs that its ledger has as running. A cut-off campus's jobs soon count as lost there, and nothing is made up when they return.
+**Cause.** The leader charges by the second, and nothing for a campus that no controller serves (`accounts/usage.py`). Nothing is made up when the campus returns.
 
 **Test.** An expected failure in `tests/site/test_site_known_limits.py`.

@@ -48,3 +48,5 @@ Root is exempt, but would still have to hold the call, which a signal can then f
 | Process 1 is handed each `setsid`, and the agent lowers the session at once | 26 of 30 sessions were lowered before their program looked, and the test still failed. Under a timer of 0.2 ms, 64 of 300 calls failed, and so did the job. None fails without it. |
 
 Neither was kept.
+
+**On a shared host.** Without cgroups, jobs can also [pass the lent memory](../sharing-hosts.md) by the size of one that is giving way, until it has been captured. No test has been written for that.

@@ -88,7 +88,7 @@ def test_a_job_that_is_parked_early_in_a_cut_repeats_nothing(seconds):
     assert pool.starts(job)[1].began_with == first.lines
 
 
-@open_bug("11214: the leader charges only what it knows to be running")
+@open_bug("11214: nothing is charged for a campus that no controller serves")
 def test_work_that_is_kept_from_a_long_cut_is_charged():
     pool = Pool(grid("north", 3, 1))
     job = pool.saved_job()
