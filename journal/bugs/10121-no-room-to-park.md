@@ -8,6 +8,8 @@ State: fixed. It cost time, and no answer.
 
 **Fix.** From its last capture on, a job keeps only the disk that it uses. The rest, and the snapshot's room, go to that capture and its copy. If even that is too little, the host stays until another has the capture.
 
+**Two wrong turns,** both found by a real reboot of all with a host that could write no note. A copy without its note passed for parked. And a last capture behind an open proposal was never offered, while the controller had set that proposal aside to wait for the host's return. It is now marked `must_be_saved`.
+
 **Cost.** What a job uses is as last measured, so a parking host may pass what it lends by that job's latest growth, for the seconds until its directory goes.
 
-**Test.** `tests/host/test_stops.py`: the room that is kept for a job is there for parking it; a host that could not park a job stays until a peer has it.
+**Test.** `tests/host/test_stops.py`: the room that is kept for a job is there for parking it; a host that could not park a job stays until a peer has it. `tests/site/test_unparked_jobs.py` has that on the whole pool.

@@ -18,6 +18,7 @@ from tidepool.checkpoint.capture.tracker import Tracker
 from tidepool.drivers.interface import OutputPositions
 from tidepool.files import segments
 from tidepool.host import parking
+from tidepool.host.agent import Agent
 from tidepool.host.core import departure, effects, events, stops
 from tidepool.host.instance import saving
 from tidepool.host.instance.output import PutOff, Spool
@@ -161,6 +162,26 @@ async def test_a_last_capture_that_is_short_of_memory_leaves_the_open_proposal_a
     assert held.parked and held.parked.follows == first.checkpoint
     monkeypatch.setattr(departure, "LONGEST_LEAVING_SECONDS", 0.0)
     await asyncio.wait([pool.agents.pop("a")])
+
+
+async def test_a_capture_does_not_count_as_parked_without_its_note(pool, monkeypatch):  # noqa: F811
+    tried, tell = asyncio.Queue(), Agent.tell
+
+    def watched(agent, event):
+        tell(agent, event)
+        if isinstance(event, events.Persisted):
+            tried.put_nowait(agent._core.may_leave(agent._now() + 60, is_heard=False))
+
+    monkeypatch.setattr(Agent, "tell", watched)
+    host = await pool.start("a", await pool.controller())
+    await host.run(QUEUED, replace(SPEC, command=("sh", "-c", ANSWERS)))
+    await host.says(Holding, lambda held: held.instance.proposal)
+    (pool.path / "a/data/parked").touch()
+    pool.agents["a"].cancel()
+    may_leave = await asyncio.wait_for(tried.get(), 30)
+    monkeypatch.setattr(departure, "LONGEST_LEAVING_SECONDS", 0.0)
+    await asyncio.wait([pool.agents.pop("a")])
+    assert not may_leave
 
 
 async def test_a_parked_jobs_output_goes_at_the_rate_that_is_granted(pool, monkeypatch):  # noqa: F811

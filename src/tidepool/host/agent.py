@@ -419,9 +419,10 @@ class Agent:
         return self._uploads.setdefault(job, fresh)
 
     async def _persist(self, order: effects.PersistCopy) -> None:
-        if order.parked:
-            await in_thread(self._parking.note, order.job, order.parked)
-        await self.adapter.persist(order.job, order.checkpoint)
+        if order.parked and not await in_thread(self._parking.note, order.job, order.parked):
+            self.tell(events.Persisted(order.job, order.checkpoint, None))  # the next run would not know it
+        else:
+            await self.adapter.persist(order.job, order.checkpoint)
 
     async def _stock(self, order: Prepare) -> None:
         arrived = False

@@ -71,13 +71,15 @@ class Parking:
         self._write(job, note, {each: spool.pieces(each, unsent.after.head(each).length) for each in lacking})
         keep(self._store, job, source)
 
-    def note(self, job: JobId, parked: Parked) -> None:
-        """For a capture whose output has gone, before its copy is written. Blocks."""
+    def note(self, job: JobId, parked: Parked) -> bool:
+        """For a capture whose output has gone, before its copy is written. False if it failed. Blocks."""
         assert parked.proposal is not None
         try:
             self._write(job, Note(parked.proposal, parked.proposal.output, parked.follows), {})
         except OSError as error:
             log.warning("Job %s: cannot write to %s: %s", job, self.folder / job, error)
+            return False
+        return True
 
     def recall(self) -> dict[JobId, Note]:
         """Call once the store's copies have been verified. Blocks."""
