@@ -81,6 +81,7 @@ async def test_it_asks_systemd_for_time_while_it_stays(tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     monkeypatch.setenv("NOTIFY_SOCKET", "notify")
     agent = Mock(_over=False, _now=count().__next__, _workers={}, _tasks=(), link=AsyncMock())
+    agent._inputs = AsyncMock()
     agent._core.may_leave.side_effect = [False, False, True]
     with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM | socket.SOCK_NONBLOCK) as line:
         line.bind("notify")
