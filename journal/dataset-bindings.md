@@ -20,5 +20,8 @@ A colleague's dataset binds it only if the user has no upload of her own.
 
 A colleague can name a former dataset only while one of her jobs has it, and never once she has left its group. Otherwise an owner could not take a dataset back.
 
+A restore with no old ledger would unbind a dataset that was bound after the backup. So binding or unsharing the same files is logged as a revocation, which controllers keep.
+It goes under the kind for a user's tokens, since earlier controllers keep no new kind, and earlier brokers pass over a user that they do not know.
+
 **Cost.** A row for each former name, at most 16 to an upload. A rerun is refused if its dataset has since been bound more tightly, as it already was for a parent's results: the first run's readers would read it unbound.
 A leader of 0.6.0 writes no former rows and drops the names. A later leader then refuses the name, or goes by the files.

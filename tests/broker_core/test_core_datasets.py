@@ -12,6 +12,7 @@ from tidepool.broker.vault.namespace import Namespace
 from tidepool.broker.vault.questions import AskVerdicts
 from tidepool.model.data import AllowedOrigin, DatasetRequest
 from tidepool.model.errors import Code
+from tidepool.model.site_messages import SiteHello
 from tidepool.model.spec import FEATURES, Bundle
 from tidepool.model.views import RerunRequest, UserRequest
 
@@ -125,6 +126,20 @@ def test_an_administrators_rights_over_datasets_are_her_tokens():
     demoted = replace(pool.core.accounts.get("eve"), admin=False)
     assert listed(pool, "eve") and not pool.core.datasets.visible_to(demoted).datasets
     refused(Code.FORBIDDEN, pool.core.datasets.put, demoted, "planted", DatasetRequest(TWO, "Lab"))
+
+
+def test_a_binding_that_came_after_the_backup_comes_back_from_a_controller():
+    pool = colleagues()
+    put(pool, "ada", "patients", ONE, group="Lab")
+    backup = list(pool.ledger.items())
+    put(pool, "ada", "patients", ONE, campuses=("north",))
+    stamp, kept = pool.core.stamp(), tuple(pool.core._outbox.revocations.values())
+    pool.ledger = dict(_recovered(backup, [], 0))
+    pool.restart()
+    pool.core.sites.connect("north-site", SiteHello("north:1", stamp, kept))
+    pool.flush()
+    [view] = listed(pool, "ada")
+    assert (view.campuses, view.group, view.is_lost) == (("north",), "", False)
 
 
 def test_no_user_can_put_datasets_fast_enough_to_fill_the_audit_log(monkeypatch):

@@ -17,7 +17,7 @@ class Revoked(StrEnum):
     MEMBER = "member"  # NAME; or NAME ENROLMENT CAMPUS LAB, for a host's keys from before that enrolment
     # Any one, by its hash; or who has joined by one: a controller's CAMPUS/NAME, or a host's NAME CAMPUS LAB.
     TOKEN = "join"
-    USER_TOKENS = "tokens"
+    USER_TOKENS = "tokens"  # USER; or a `Dataset` in JSON, which has lost some campuses or its group
     ADMIN_ROLE = "admin"
 
 

@@ -138,7 +138,17 @@ class BrokerCore:
         unheard = self.unheard = UnheardHosts(ledger, outbox, members, self.control, lost_saves)
         self.merged = frozenset(ledger.raw(Table.MERGED))
         trust = self.trust = LedgerTrust(
-            outbox, tokens, accounts, members, self.control, witnesses, unheard, lost_saves, signer, clock
+            outbox,
+            tokens,
+            accounts,
+            members,
+            self.datasets,
+            self.control,
+            witnesses,
+            unheard,
+            lost_saves,
+            signer,
+            clock,
         )
         self.labels = Labels(jobs, lost_saves, exports)
         self.lost_files = LostFiles(outbox, jobs)

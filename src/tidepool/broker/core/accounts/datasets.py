@@ -7,6 +7,7 @@ for as long as the pool has its files, so that those stay bound. See journal/dat
 from collections import defaultdict
 from math import inf
 
+import msgspec
 from msgspec.structs import replace
 
 from tidepool.broker.core.accounts.audit import Audit
@@ -31,6 +32,7 @@ from tidepool.model.data import (
 )
 from tidepool.model.errors import Code, Subcode, TidepoolError
 from tidepool.model.ids import Digest, GroupName, UserName
+from tidepool.model.revocations import Revoked
 from tidepool.model.spec import Bundle
 
 MAX_FORMER_NAMES = 16  # of one upload. A job that gives an earlier one is refused.
@@ -93,6 +95,8 @@ class Datasets:
         self._enter(new)
         self._outbox.put(new.key, new)
         self._audit.record(Act.DATA_PUT, name, group and f"for the group {group}", user)
+        if old and old.bundle == bundle and _tightened(old, new) != old:
+            self._outbox.log_revocation(Revoked.USER_TOKENS, msgspec.json.encode(new).decode())
         if old:
             self._storage.let_go(user, old.bundle)
         return self._view(new)
@@ -108,6 +112,17 @@ class Datasets:
         self._audit.record(Act.DATA_REMOVE, name, user=user)
         self._storage.let_go(user, dataset.bundle)
         return view
+
+    def tighten_again(self, revoked: str) -> None:
+        """From the revocation of a dataset's wider campuses or its group, which the ledger has lost."""
+        later = msgspec.json.decode(revoked, type=Dataset)
+        old = self._of_user[later.owner].get(later.name)
+        if old and old.bundle == later.bundle and old.number < later.number:
+            self._outbox.boundary()
+            self._forget(old)
+            self._enter(new := _tightened(old, later))
+            self._outbox.put(new.key, new)
+            self._storage.let_go(old.owner, old.bundle)
 
     def get(self, user: UserName, name: str) -> DatasetView:
         return self._view(self._named(user, name))
@@ -236,11 +251,18 @@ class Datasets:
             if len(former) > MAX_FORMER_NAMES:
                 oldest = min(former.values(), key=lambda each: (each is dataset, each.number))
                 self._outbox.delete(former.pop(oldest.name).former_key)
+        self._forget(dataset)
+
+    def _forget(self, dataset: Dataset) -> None:
         del self._of_user[dataset.owner][dataset.name]
         del self._of_group[dataset.group][dataset.key]
         del self._of_bundle[dataset.bundle.digest][dataset.key]
         if not self._of_bundle[dataset.bundle.digest]:
             del self._of_bundle[dataset.bundle.digest]
+
+
+def _tightened(old: Dataset, new: Dataset) -> Dataset:
+    return replace(old, campuses=new.campuses or old.campuses, group=old.group * (old.group == new.group))
 
 
 def _bound_by(meant: list[Dataset], campuses: Campuses) -> Campuses:

@@ -64,7 +64,7 @@ class Tokens:
         self._outbox.put(Table.SUSPENDED.key(digest), is_awaited)
 
     def explain_suspension(self) -> str:
-        if not self._suspended:
+        if len(self._suspended) <= len(self._awaited) <= 1:
             return ""
         return (
             "The pool was restored, and older tokens are suspended, since a revocation may be lost. An "

@@ -17,6 +17,7 @@ from math import inf
 import msgspec
 from msgspec.structs import replace
 
+from tidepool.broker.core.accounts.datasets import Datasets
 from tidepool.broker.core.accounts.members import Members
 from tidepool.broker.core.accounts.storage import SERIES_COUNTER, UPLOAD_COUNTER
 from tidepool.broker.core.accounts.tokens import Tokens
@@ -138,6 +139,7 @@ class LedgerTrust:
         tokens: Tokens,
         accounts: Accounts,
         members: Members,
+        datasets: Datasets,
         control: Control,
         witnesses: Witnesses,
         unheard: UnheardHosts,
@@ -149,6 +151,7 @@ class LedgerTrust:
         self._tokens = tokens
         self._accounts = accounts
         self._members = members
+        self._datasets = datasets
         self._control = control
         self._witnesses = witnesses
         self._unheard = unheard
@@ -495,6 +498,10 @@ class LedgerTrust:
             case Revoked.USER_TOKENS if name == _EVERYONE:
                 if self._outbox.doubt.review:  # later, it would leave no administrator
                     self._revoke_all_tokens()
+            case Revoked.USER_TOKENS if name.startswith(
+                "{"
+            ):  # which earlier releases take for an unknown user
+                self._datasets.tighten_again(name)
             case Revoked.USER_TOKENS:
                 self._accounts.revoke(name)
             case Revoked.ADMIN_ROLE:
