@@ -10,10 +10,12 @@ from tests.broker_core.test_core_lost_writes import give_up, merge
 from tidepool.broker.backup.restore import _recovered
 from tidepool.broker.vault.namespace import Namespace
 from tidepool.broker.vault.questions import AskVerdicts
+from tidepool.client import contents
+from tidepool.client.client import _submission_of
 from tidepool.model.data import AllowedOrigin, DatasetRequest
 from tidepool.model.errors import Code
 from tidepool.model.site_messages import SiteHello
-from tidepool.model.spec import FEATURES, Bundle
+from tidepool.model.spec import FEATURES, Bundle, JobSpec
 from tidepool.model.views import RerunRequest, UserRequest
 
 MB = 1 << 20
@@ -153,6 +155,19 @@ def test_no_user_can_put_datasets_fast_enough_to_fill_the_audit_log(monkeypatch)
         pool.wait(60)
 
 
+def test_a_key_tells_datasets_apart_though_their_names_are_not_in_its_contents(monkeypatch):
+    monkeypatch.setattr(contents._without_times, "get", {TWO: "9" * 64}.get)
+    pool, names = colleagues(), ("north", "south")
+    bundles = [ONE, *(put(pool, "ada", each, ONE, campuses=(each,)).bundle for each in names)]
+    put(pool, "ada", "in", TWO)
+    old, north, south = (
+        _submission_of(JobSpec(("work",), inputs=TWO, data={"it": x}), "key") for x in bundles
+    )
+    assert old.contents == north.contents == south.contents is not None
+    pool.core.admission.submit("ada", north)
+    refused(Code.CONFLICT, pool.core.admission.submit, "ada", south)
+
+
 def test_a_key_gives_its_job_though_the_dataset_has_gone():
     pool = colleagues()
     data = {"it": put(pool, "ada", "ref", ONE, group="lab", campuses=("north",)).bundle}
@@ -169,7 +184,10 @@ def test_a_rerun_heeds_a_later_binding_and_the_group(is_named):
     pool.core.control.cancel("bob", job := pool.submit("bob", data={"it": named if is_named else ONE}))
     pool.core.accounts.set_user(UserRequest("bob", group=""))
     refused(Code.FORBIDDEN, pool.core.admission.rerun, "bob", job, RerunRequest())
+    put(pool, "ada", "ref", ONE)
+    refused(Code.FORBIDDEN, pool.core.admission.rerun, "bob", job, RerunRequest())
     pool.core.accounts.set_user(UserRequest("bob", group="Lab"))
+    pool.core.control.cancel("bob", job := pool.core.admission.rerun("bob", job, RerunRequest()).id)
     put(pool, "ada", "ref", ONE, group="lab", campuses=("north",))
     assert "stay on north" in refused(Code.INVALID, pool.core.admission.rerun, "bob", job, RerunRequest())
 

@@ -86,6 +86,20 @@ def test_one_campus_does_not_join_anothers_group_unless_it_is_named_for_both(how
     assert sign_in(pool, EVE, groups=["genomics"]).group == "Genomics"
 
 
+def test_naming_a_group_for_one_provider_takes_it_from_another_that_does_not_name_it():
+    pool = with_providers()
+    assert sign_in(pool, EVE, groups=["genomics"]).group == "genomics"
+    pool.core.sign_ins.add(Provider("north.edu", "https://north", "pool", groups=("Genomics",)))
+    assert pool.core.accounts.get(EVE).group == sign_in(pool, EVE, groups=["genomics"]).group == ""
+
+
+@pytest.mark.parametrize("head", ["prof", "guest@elsewhere.example"])
+def test_a_member_whom_no_provider_covers_keeps_no_campus_out(head):
+    pool = with_providers()
+    pool.core.accounts.set_user(UserRequest(head, group="Genomics"))
+    assert sign_in(pool, groups=["staff", "genomics"]).group == "Genomics"
+
+
 def test_a_file_from_a_sign_in_never_becomes_an_administrators():
     pool = with_providers()
     token = sign_in(pool).token

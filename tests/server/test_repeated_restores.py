@@ -33,6 +33,8 @@ from tidepool.broker.vault.namespace import Namespace
 from tidepool.cli import backup as commands
 from tidepool.files import blobs, segments
 from tidepool.files.bundle import BundleManifest
+from tidepool.model.access import BackupKeyRequest
+from tidepool.model.data import AllowedOrigin
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.formats import Format
 from tidepool.model.job import Gap, Head, Output, Stream
@@ -221,6 +223,38 @@ def test_a_second_restore_takes_back_nothing_of_a_pool_that_was_in_use(broker, t
     pool.core.accounts.set_user(UserRequest("ada", group="New"))
     restore(pool, backup, tmp_path / "second", keep_ledger(pool, tmp_path / "first"), far)
     assert pool.core.accounts.get("ada").group == ("New" if is_served else "Old")
+
+
+@pytest.mark.parametrize("is_backed_up_again", [False, True])
+def test_a_second_restore_takes_the_settings_that_only_the_old_ledger_changed(
+    broker, tmp_path, is_backed_up_again
+):
+    pool = Pool()
+    core = pool.core
+    dataset(pool, vault := Disk(tmp_path / "far/data/vault"), "withdrawn")
+    core.origins.allow(AllowedOrigin("https://intranet/"))
+    pool.flush()
+    backup = back_up(pool, broker, tmp_path / "backup")
+    shutil.copytree(vault.directory, backup.vault)
+    core.datasets.remove("ada", "withdrawn")
+    core.origins.remove("https://intranet/")
+    core.backup_key.set(BackupKeyRequest(bytes(32)))
+    for user in ("ada", "bob", "carol"):
+        core.accounts.set_user(UserRequest(user, group="Old"))
+        core.accounts.add_token(user, f"later {user}")
+    far = keep_ledger(pool, tmp_path / "far")
+    restore(pool, backup, tmp_path / "first", is_served=True)
+    pool.core.accounts.set_user(UserRequest("bob", group="New"))
+    pool.core.accounts.revoke("bob")
+    first = keep_ledger(pool, tmp_path / "first")
+    if is_backed_up_again:
+        shutil.copytree(backup.vault, (backup := back_up(pool, broker, tmp_path / "later")).vault)
+    [warning] = restore(pool, backup, tmp_path / "second", first, far).warnings
+    accounts = pool.core.accounts
+    assert warning.endswith("stands: user/bob.") and accounts.get("bob").group == "New"
+    assert [accounts.authenticate(f"later {user}").group for user in ("ada", "carol")] == ["Old", "Old"]
+    refused(Code.UNAUTHENTICATED, accounts.authenticate, "later bob")
+    assert not (listed(pool, "ada") or pool.core.origins.view.origins) and "backup-key/pool" in pool.ledger
 
 
 def test_a_child_that_has_ended_in_an_old_folder_does_not_run_again(broker, tmp_path):

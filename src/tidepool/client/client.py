@@ -673,7 +673,7 @@ class Client:
 
 def _submission_of(spec: JobSpec, key: str, sources: Iterable[InputSource] = ()) -> SubmitRequest:
     sent = structs.replace(spec, data={name: contents.as_own(each) for name, each in spec.data.items()})
-    return SubmitRequest(sent, key, contents.of(spec, spec.uploads), tuple(sources))
+    return SubmitRequest(sent, key, contents.of(spec.without_datasets(), spec.uploads), tuple(sources))
 
 
 def _new_key() -> str:

@@ -8,6 +8,7 @@ from enum import StrEnum
 from msgspec import Struct, field
 
 KEPT_REVOCATIONS = 4_000
+EVERYONE = "*"  # in place of a user
 
 
 class Revoked(StrEnum):

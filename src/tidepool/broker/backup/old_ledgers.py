@@ -23,6 +23,7 @@ from tidepool.broker.backup.old_folders import (
     stop_unless_damage,
     was_restored_beside,
 )
+from tidepool.broker.backup.old_settings import settings_to_take
 from tidepool.broker.core.accounts.storage import LOST_JOBS
 from tidepool.broker.core.jobs.records import SUBMISSION_COUNTER
 from tidepool.broker.core.recovery.acceptance import LOST
@@ -119,7 +120,14 @@ def _join(rolled: Rolled, tips: list[OldLedger]) -> None:
                 f"The ledger in {other.folder} was given up before the backup, and is left."
             )
             continue
-        rolled.records = _merged(rolled.records, other.records)
+        settings, left = settings_to_take(rolled.records, other.records)
+        ledger = dict[str, bytes | None](_merged(rolled.records, other.records)) | settings
+        rolled.records = [(key, value) for key, value in ledger.items() if value is not None]
+        if left:
+            rolled.warnings.append(
+                f"These were changed both in {other.folder} and in the pool that went on without it, whose "
+                f"change stands: {', '.join(left)}."
+            )
         rolled.folders += [other.folder] if other.folder else []
 
 

@@ -156,11 +156,11 @@ async def _restore(
             records, vault.directory, replace(backup, pool_keys=keys), inventory
         )
         summary = replace(summary, unsalvaged=missed, rolled_from=rolled.folders)
-    suspends = not (rolled.has_a_disks_word or revokes_tokens)
-    summary = replace(summary, warnings=[*rolled.warnings, *summary.warnings], suspends_tokens=suspends)
     records, token = _with_new_token(
         records, signer, revokes_tokens, rolled.owed, has_old_ledger=rolled.has_a_disks_word
     )
+    suspends = bool(LedgerRows(records).raw(Table.SUSPENDED)) and not revokes_tokens
+    summary = replace(summary, warnings=[*rolled.warnings, *summary.warnings], suspends_tokens=suspends)
     create(Storage(layout.data).sqlite, with_checksum(records))
     write_file(layout.settings, backup.settings.encode(), 0o644)
     retired = tuple(broker.name for broker in others)

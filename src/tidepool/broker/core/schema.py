@@ -275,6 +275,7 @@ class Dataset(Struct, frozen=True):
     at: float
     group: GroupName = ""
     campuses: Campuses = ()
+    former_group: GroupName = ""  # if it has none now. Its users' jobs keep what they were given.
 
     @property
     def full_name(self) -> str:
@@ -381,7 +382,7 @@ class Submission(Struct, frozen=True, omit_defaults=True, gc=False):
 
     def spec_of(self, task: int) -> JobSpec:
         """As its controller and its host get it."""
-        spec = without_datasets(self.spec)
+        spec = self.spec.without_datasets()
         if spec.priority or spec.max_running or spec.notify or spec.notify_optional:  # unknown to 0.5.1
             spec = replace(spec, priority=0, max_running=None, notify=(), notify_optional=False)
         if spec.checkpoint == FILES:  # or a host of 0.5 would save its files, and refuse its snapshots
@@ -415,13 +416,6 @@ class Submission(Struct, frozen=True, omit_defaults=True, gc=False):
             each: (each == lent and self.lender) or self.lenders.get(each.digest, self.user)
             for each in bundles
         }
-
-
-def without_datasets(spec: JobSpec) -> JobSpec:
-    """To a host, the same files are one bundle, whatever they were named as."""
-    if all(each.dataset is None for each in spec.data.values()):
-        return spec
-    return replace(spec, data={name: replace(each, dataset=None) for name, each in spec.data.items()})
 
 
 def is_oversized(row: Struct) -> bool:

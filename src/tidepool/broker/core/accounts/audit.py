@@ -116,14 +116,18 @@ class Audit:
         return AuditPage(tuple(found), None if next(pages, None) is None else before)
 
 
-def pages_to_add(ours: LedgerRows, theirs: LedgerRows) -> Mapping[str, bytes]:
-    """Of the entries that a ledger which was set aside has, and the one that goes on lacks."""
-    terms, pages = dict(ours.rows(Table.TERM, int)), _pages_in(ours)
+def entries_lacking(ours: LedgerRows, theirs: LedgerRows) -> list[Stored]:
+    terms = dict(ours.rows(Table.TERM, int))
     entries = (entry for page in _pages_in(theirs).values() for entry in _unpacked(page))
     lacking = dict.fromkeys(entry for entry in entries if entry.sequence > terms.get(entry.term, 0))
-    for entry in (entry for page in pages.values() for entry in _unpacked(page)) if lacking else ():
+    for entry in (entry for page in _pages_in(ours).values() for entry in _unpacked(page)) if lacking else ():
         lacking.pop(entry, None)
-    added, first = list(lacking), max(pages, default=0) + 1
+    return list(lacking)
+
+
+def pages_to_add(ours: LedgerRows, theirs: LedgerRows) -> Mapping[str, bytes]:
+    """Of the entries that a ledger which was set aside has, and the one that goes on lacks."""
+    added, first = entries_lacking(ours, theirs), max(_pages_in(ours), default=0) + 1
     return {
         _key(page): msgspec.msgpack.encode(_packed(added[start : start + PAGE_ENTRIES]))
         for page, start in enumerate(range(0, len(added), PAGE_ENTRIES), start=first)

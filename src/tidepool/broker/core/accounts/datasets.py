@@ -90,6 +90,8 @@ class Datasets:
         self._outbox.boundary()
         number, old = self._outbox.issue(UPLOAD_COUNTER), self._of_user[user].get(name)
         new = Dataset(number, user, name, bundle, self._clock.wall, group, campuses)
+        if old and old.bundle == bundle and not group:
+            new = replace(new, former_group=old.group or old.former_group)
         if old:
             self._retire(old)
         self._enter(new)
@@ -168,19 +170,24 @@ class Datasets:
             found = present or self._former.get((owner, digest), {}).get(name)
             return [found] if found and self._is_known_to(user, found) else []
         if lender:
-            return self._with_files(lender, digest)
+            return self._with_files(user, lender, digest)
         if self._storage.has_inputs(user, bundle):
-            return [] if bundle.dataset == "" else self._with_files(user, digest)
+            return [] if bundle.dataset == "" else self._with_files(user, user, digest)
         owners = {each.owner for each in self._of_bundle.get(digest, {}).values()}
         owners.update(self._storage.lenders_of(user, digest))
         for owner in sorted(owners):
-            if known := [each for each in self._with_files(owner, digest) if self._is_known_to(user, each)]:
+            if known := [
+                each for each in self._with_files(user, owner, digest) if self._is_known_to(user, each)
+            ]:
                 return known
         return []
 
-    def _with_files(self, owner: UserName, digest: Digest) -> list[Dataset]:
+    def _with_files(self, user: UserName, owner: UserName, digest: Digest) -> list[Dataset]:
+        """Present ones, or else former ones. Those that she may not read come only if there are no others."""
         present = [each for each in self._of_bundle.get(digest, {}).values() if each.owner == owner]
-        return present or list(self._former.get((owner, digest), {}).values())
+        former = list(self._former.get((owner, digest), {}).values())
+        readable = ([each for each in rows if self._may_read(user, each)] for rows in (present, former))
+        return next(filter(None, readable), present + former)
 
     def _is_known_to(self, user: UserName, dataset: Dataset) -> bool:
         is_present = self._of_user[dataset.owner].get(dataset.name) is dataset
@@ -190,7 +197,8 @@ class Datasets:
 
     def _may_read(self, user: UserName, known: Dataset) -> bool:
         """What her jobs were given stays hers to read, until she leaves its group."""
-        return known.owner == user or known.group in ("", self._accounts.get(user).group)
+        group = known.group or known.former_group
+        return known.owner == user or (group != "" and group == self._accounts.get(user).group)
 
     def _named(self, user: UserName, name: str) -> Dataset:
         """Her own goes before a colleague's."""
@@ -262,7 +270,8 @@ class Datasets:
 
 
 def _tightened(old: Dataset, new: Dataset) -> Dataset:
-    return replace(old, campuses=new.campuses or old.campuses, group=old.group * (old.group == new.group))
+    bound = replace(old, campuses=new.campuses or old.campuses)
+    return replace(bound, group="", former_group=old.group) if old.group not in ("", new.group) else bound
 
 
 def _bound_by(meant: list[Dataset], campuses: Campuses) -> Campuses:

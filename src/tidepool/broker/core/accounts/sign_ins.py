@@ -61,11 +61,12 @@ class SignIns:
         provider = replace(provider, domain=domain, groups=tuple(map(self._groups.named, provider.groups)))
         provider = replace(provider, trusts_email=provider.trusts_email or UNSET)  # which 0.6.0 can read
         check_range("the number of providers", len({*self._providers, domain}), 1, MAX_PROVIDERS)
-        if self._providers.get(domain) != provider:
+        if (old := self._providers.get(domain)) != provider:
             self._providers[domain] = provider
             self._outbox.boundary()
             self._outbox.put(Table.PROVIDER.key(domain), provider)
             self._audit.record(Act.PROVIDER_ADD, domain, provider.issuer)
+            self._end_sharing(old, provider)
         return self.view
 
     def remove(self, domain: str) -> Providers:
@@ -165,12 +166,26 @@ class SignIns:
 
     def _of_others(self, provider: Provider, groups: list[GroupName]) -> set[str]:
         """It may put no user in those, since nobody has said that its own of that name are the same."""
-        unsettled = {name.casefold() for name in groups}
-        unsettled = {each for each in unsettled if provider.domain not in self._homes.get(each, ())}
-        named = {name.casefold() for each in self._providers.values() for name in each.groups}
-        others = {each for each in unsettled if each in named or each in self._homes}
+        folded = {name.casefold() for name in groups}
+        others = folded & self._named_groups()
+        unsettled = {each for each in folded - others if provider.domain not in self._homes.get(each, ())}
+        others |= {each for each in unsettled if self._homes.get(each)}
         for account in self._accounts.in_groups(unsettled - others):
-            has_no_campus = "@" not in account.name and len(self._providers) == 1
-            if not has_no_campus and self._domain_of(account.name) != provider.domain:
+            if self._domain_of(account.name) not in (None, provider.domain):
                 others.add(account.group.casefold())
         return others
+
+    def _named_groups(self) -> set[str]:
+        return {name.casefold() for each in self._providers.values() for name in each.groups}
+
+    def _end_sharing(self, old: Provider | None, new: Provider) -> None:
+        """A group is shared only among the providers that name it."""
+        given_up = {name.casefold() for name in old.groups} if old else set()
+        for group in sorted(given_up - {name.casefold() for name in new.groups}):
+            if self._homes.get(group, set()) > {new.domain}:
+                self._homes[group].remove(new.domain)
+                self._outbox.delete(Table.GROUP_HOME.key(f"{new.domain}/{group}"))
+        for account in self._accounts.in_groups(self._named_groups()):
+            own = self._providers.get(self._domain_of(account.name) or "")
+            if own and not own.groups and self._has_a_providers_group(account.name):
+                self._accounts.set_user(UserRequest(account.name, group=""))

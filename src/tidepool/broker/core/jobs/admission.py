@@ -24,7 +24,7 @@ from tidepool.broker.core.jobs.task_sets import listed, lowest, set_of, to_bitma
 from tidepool.broker.core.old_brokers import OldBrokers
 from tidepool.broker.core.outbox import Outbox
 from tidepool.broker.core.placement.directory import Demand, Directory
-from tidepool.broker.core.schema import Submission, without_datasets
+from tidepool.broker.core.schema import Submission
 from tidepool.broker.core.settings import Clock, Settings
 from tidepool.model import limits
 from tidepool.model.campuses import allows
@@ -404,13 +404,14 @@ def _is_rerun_by(first: Submission, job: JobId, request: RerunRequest) -> bool:
 
 def _is_repeated_by(first: Submission, again: Submission) -> bool:
     """Apart from what the broker filled in, and from the times of its files."""
+    named = ((each.dataset, again.spec.data.get(name)) for name, each in first.spec.data.items())
+    if any(one and other and other.dataset and one != other.dataset for one, other in named):
+        return False
     if again.contents and (first.contents, first.rerun_of) == (again.contents, None):
         return True
     spec = replace(again.spec, flavour=first.spec.flavour)
     if spec.max_memory and first.spec.max_memory:
         spec = replace(spec, max_memory=min(spec.max_memory, first.spec.max_memory))
-    if first.spec == without_datasets(first.spec):  # as 0.6.0 stored it
-        spec = without_datasets(spec)
     may_be_narrowed = spec.read_jobs or any(each.dataset != "" for each in again.spec.data.values())
     if may_be_narrowed and all(allows(spec.campuses, each) for each in first.spec.campuses):
         spec = replace(spec, campuses=first.spec.campuses or spec.campuses)
@@ -420,7 +421,8 @@ def _is_repeated_by(first: Submission, again: Submission) -> bool:
         spec = replace(spec, container=spec.container or first.spec.container)
     if spec.container == NO_CONTAINER:
         spec = replace(spec, container=None)
-    return (first.spec, first.rerun_of) == (spec, again.rerun_of) and not first.origins
+    is_same = first.spec.without_datasets() == spec.without_datasets()
+    return is_same and first.rerun_of == again.rerun_of and not first.origins
 
 
 def _waiting(counts: Counter[JobState]) -> int:

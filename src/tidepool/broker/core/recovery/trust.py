@@ -37,7 +37,7 @@ from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.fleet import HostInfo
 from tidepool.model.ids import CampusName, HostName
 from tidepool.model.job import SEQUENCES_PER_ERA, JobState, Stamp
-from tidepool.model.revocations import KEPT_REVOCATIONS, Revocation, Revoked
+from tidepool.model.revocations import EVERYONE, KEPT_REVOCATIONS, Revocation, Revoked
 from tidepool.model.site_messages import SiteHello
 from tidepool.model.views import Member, Role, UserRequest
 
@@ -52,7 +52,6 @@ SAW_A_RECOVERY = (
     "If that was a rehearsal, delete the hidden `.stamp` file beside the client file. If not, this broker "
     "is on an old disk: tell its administrator."
 )
-_EVERYONE = "*"
 _KEY = Table.DOUBT.key(ONLY)
 _COUNTERS = (SUBMISSION_COUNTER, UPLOAD_COUNTER, REVOCATION_COUNTER)
 
@@ -290,7 +289,7 @@ class LedgerTrust:
         """All but the review's own. Logging thousands would push the lost revocations out of the log."""
         with self._outbox.unlogged():
             self._revoke_all_tokens()
-        self._outbox.log_revocation(Revoked.USER_TOKENS, _EVERYONE)
+        self._outbox.log_revocation(Revoked.USER_TOKENS, EVERYONE)
 
     def _revoke_all_tokens(self) -> None:
         for user in self._accounts.names():
@@ -495,7 +494,7 @@ class LedgerTrust:
             case Revoked.TOKEN:
                 self._members.revoke_join_digest(name)
                 self._accounts.revoke_digest(name)
-            case Revoked.USER_TOKENS if name == _EVERYONE:
+            case Revoked.USER_TOKENS if name == EVERYONE:
                 if self._outbox.doubt.review:  # later, it would leave no administrator
                     self._revoke_all_tokens()
             case Revoked.USER_TOKENS if name.startswith(

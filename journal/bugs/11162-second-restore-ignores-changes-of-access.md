@@ -1,0 +1,16 @@
+# 11162: a second restore read the old ledger, and ignored its changes of access
+
+State: fixed. The fix of [11043](11043-second-restore-runs-a-finished-job-again.md) caused it, and no release had it.
+
+**Found by** independent testing of that fix. A leaver read his group's dataset, a removed origin was allowed, and the next backup was plain.
+
+**Cause.** A merge takes no settings, so whichever ledger the restore began from, the other's were lost.
+
+**Fix** (`backup/old_settings.py`). The two audit logs say which users, groups, providers, origins, plans, drains, keys and datasets each side has changed. What only the other changed is taken, with its new tokens. The restore names what both changed.
+The old ledger also ends a suspension of tokens.
+
+**Rejected.** Comparing both with the backup. Once the restored pool has been backed up, that is no common ancestor.
+
+**Left.** Holds and edits of jobs that both know, and the default image, are the restored pool's.
+
+**Test.** `test_a_second_restore_takes_the_settings_that_only_the_old_ledger_changed` in `tests/server/test_repeated_restores.py`.

@@ -1,0 +1,74 @@
+"""Takes the settings that were changed in an old ledger into the pool that went on without it.
+
+Each side's audit log says what it has changed since they parted. If both changed one, the pool's stands.
+"""
+
+from collections.abc import Iterator
+
+from msgspec.msgpack import decode
+
+from tidepool.broker.core.accounts.audit import Stored, entries_lacking
+from tidepool.broker.core.schema import ONLY, Dataset, LedgerRows, Table
+from tidepool.broker.ledger.interface import Record
+from tidepool.model.access import Act, id_of
+from tidepool.model.revocations import EVERYONE, Revocation, Revoked
+from tidepool.model.views import JoinGrant, Role
+
+_BY_SUBJECT: dict[str, Table] = {
+    **dict.fromkeys((Act.USER_ADD, Act.USER_CHANGE), Table.USER),
+    **dict.fromkeys((Act.PROVIDER_ADD, Act.PROVIDER_REMOVE), Table.PROVIDER),
+    **dict.fromkeys((Act.NODE_DRAIN, Act.NODE_UNDRAIN), Table.DRAIN),
+    Act.GROUP_CHANGE: Table.GROUP,
+    Act.POOL_FLEET: Table.PLAN,
+}
+_OF_THE_POOL: dict[str, Table] = {
+    **dict.fromkeys((Act.ORIGIN_ALLOW, Act.ORIGIN_REMOVE), Table.ORIGINS),
+    Act.POOL_BACKUP_KEY: Table.BACKUP_KEY,
+    Act.POOL_NOTIFY: Table.NOTIFY,
+}
+
+
+def settings_to_take(ours: list[Record], theirs: list[Record]) -> tuple[dict[str, bytes | None], list[str]]:
+    """The writes, to follow the merge of those two, and the keys of the settings that differ all the same."""
+    our_rows, their_rows, here, there = LedgerRows(ours), LedgerRows(theirs), dict(ours), dict(theirs)
+    entries = entries_lacking(our_rows, their_rows)
+    changed_here = set(map(_key_of, entries_lacking(their_rows, our_rows)))
+    changed = {key for key in map(_key_of, entries) if key and here.get(key) != there.get(key)}
+    changed -= {key for key in changed if key.startswith(Table.DATASET) and key in there}  # the merge's part
+    writes = {key: there.get(key) for key in changed - changed_here}
+    for user in (key.partition("/")[2] for key in list(writes) if key.startswith(Table.USER.key(""))):
+        if subject := their_rows.raw(Table.SUBJECT).get(user):  # which says who chose her group
+            writes[Table.SUBJECT.key(user)] = subject
+    for row in (here[key] for key in list(writes) if key.startswith(Table.DATASET.key(""))):
+        former = decode(row, type=Dataset).former_key
+        writes[former] = there.get(former, row)
+    issued = {each.subject for each in entries if each.action == Act.TOKEN_ISSUE}
+    for digest in _tokens_in_force(our_rows, their_rows, issued):
+        keys = (table.key(digest) for table in (Table.TOKEN, Table.JOIN, Table.ISSUED, Table.DEMOTED))
+        writes |= {key: there[key] for key in keys if key in there}
+    if not their_rows.raw(Table.SUSPENDED):  # its revocations are those that the tokens waited for
+        writes |= dict.fromkeys(map(Table.SUSPENDED.key, our_rows.raw(Table.SUSPENDED)))
+    return writes, sorted(changed & changed_here)
+
+
+def _key_of(entry: Stored) -> str:
+    if entry.action in (Act.DATA_PUT, Act.DATA_REMOVE):
+        return Table.DATASET.key(f"{entry.user}/{entry.subject}")
+    if table := _BY_SUBJECT.get(entry.action):
+        return table.key(entry.subject)
+    return table.key(ONLY) if (table := _OF_THE_POOL.get(entry.action)) else ""
+
+
+def _tokens_in_force(ours: LedgerRows, theirs: LedgerRows, issued: set[str]) -> Iterator[str]:
+    """Not a server's, nor one that the pool would have revoked had it known of it."""
+    since = set(dict(ours.rows(Table.REVOCATION, Revocation)).values())
+    since -= set(dict(theirs.rows(Table.REVOCATION, Revocation)).values())
+    revoked = {each.name for each in since if each.kind is Revoked.USER_TOKENS}
+    if EVERYONE in revoked or ours.raw(Table.KEY_CHANGE) != theirs.raw(Table.KEY_CHANGE):
+        return
+    for digest, user in theirs.rows(Table.TOKEN, str):
+        if id_of(digest) in issued and user not in revoked:
+            yield digest
+    for digest, row in theirs.raw(Table.JOIN).items():
+        if id_of(digest) in issued and decode(row, type=JoinGrant).role is Role.HOST:
+            yield digest
