@@ -111,8 +111,16 @@ def test_a_time_limit_that_was_lifted_stays_so(is_listed):
     backup = list(pool.ledger.items())
     latest = pool.record(job).committed(pool.record(job).saved) if is_listed else save(pool, job)
     latest = replace(latest, time_limit=None)
+    pool.submit()  # a write that the backup lacks
     restore(pool, backup, *[site.KnownSave(job, latest, pool.record(job).holders)] * is_listed)
     assert give_back(pool, job, latest).time_limit is None
+
+
+def test_a_list_from_before_a_time_limit_was_set_does_not_lift_it():
+    pool = Pool()
+    stale = replace(save(pool, job := pool.running(time_limit=60)), time_limit=None)
+    restore(pool, list(pool.ledger.items()), site.KnownSave(job, stale, pool.record(job).holders))
+    assert pool.record(job).time_limit == 60
 
 
 def test_time_that_was_lost_by_sharing_cores_comes_back_with_a_save():

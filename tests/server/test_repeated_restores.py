@@ -22,7 +22,7 @@ from tidepool.broker.backup.restore import restore_backup
 from tidepool.broker.backup.take import key_for
 from tidepool.broker.core import BrokerCore
 from tidepool.broker.core.recovery.labels import Label
-from tidepool.broker.core.schema import LedgerRows, Table
+from tidepool.broker.core.schema import ONLY, Doubt, LedgerRows, Table
 from tidepool.broker.ledger.checksum import with_checksum
 from tidepool.broker.ledger.spare import sound_records
 from tidepool.broker.ledger.sqlite import create
@@ -255,6 +255,14 @@ def test_a_second_restore_takes_the_settings_that_only_the_old_ledger_changed(
     assert [accounts.authenticate(f"later {user}").group for user in ("ada", "carol")] == ["Old", "Old"]
     refused(Code.UNAUTHENTICATED, accounts.authenticate, "later bob")
     assert not (listed(pool, "ada") or pool.core.origins.view.origins) and "backup-key/pool" in pool.ledger
+
+
+def test_a_restore_that_no_controller_has_met_is_no_old_ledger(broker, tmp_path):
+    backup = back_up(Pool(), broker, tmp_path / "backup")
+    asyncio.run(restore_backup(backup, tmp_path / "first"))
+    asyncio.run(restore_backup(backup, tmp_path / "second", [tmp_path / "first"]))
+    rows = LedgerRows(sound_records(Storage(tmp_path / "second/data").sqlite))
+    assert not rows.row(Table.DOUBT, ONLY, Doubt).review.has_old_ledger
 
 
 def test_a_child_that_has_ended_in_an_old_folder_does_not_run_again(broker, tmp_path):

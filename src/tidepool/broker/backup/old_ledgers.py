@@ -77,7 +77,7 @@ async def roll_forward(taken: Backup, folders: Sequence[Path], scratch: Path) ->
                 rolled.rehearsals.append(folder)
                 rolled.warnings.append(f"{folder} is from a rehearsal of a restore, and is left.")
                 continue
-            rolled.has_a_disks_word |= has(records, last_write(backup))
+            rolled.has_a_disks_word |= has(records, last_write(backup)) and not _awaits_a_controller(own)
             if has(backup, last_write(records)):
                 continue
             try:

@@ -104,13 +104,14 @@ class Sites:
         self._names[link] = name
         self.witness(hello.stamp)
         if not self._outbox.halt:
+            is_later = hello.stamp is not None and self._outbox.lacks_write(hello.stamp)
             for known in hello.saves if self._outbox.has_recovered else ():
                 for host, (campus, lab) in known.places.items():
                     self.readmit(Member(host, Role.HOST, campus, lab))
                 holders = list(filter(None, map(self._directory.usable, known.holders)))
                 if known.has_copies:
                     self._lost_saves.note_listed(known.job)
-                self._lost_saves.take_back(known.job, known.save, holders, member.campus)
+                self._lost_saves.take_back(known.job, known.save, holders, member.campus, is_later=is_later)
                 if known.has_ended:
                     self._lost_saves.note_ended(known.job, known.save)
             self._trust.hear(name, hello)

@@ -156,18 +156,29 @@ class LostSaves:
     def _is_unlisted(self, record: JobRecord) -> bool:
         return record.state not in FINAL_STATES and record.listed_in < self._era
 
-    def _raise_limits(self, job: JobId, save: CommittedSave) -> None:
+    def _raise_limits(self, job: JobId, save: CommittedSave, is_later: bool) -> None:
         family, old = self._jobs.find(job) or (None, None)
         if not (family and old) or old.state in FINAL_STATES or old.runner:
             return
-        if (new := _with_limits(old, save)) != old:
+        if (new := _with_limits(old, save, is_later)) != old:
             self._outbox.boundary()
             self._jobs.put(family, old, replace(new, version=old.version + 1))
 
-    def take_back(self, job: JobId, save: CommittedSave, holders: list[HostInfo], campus: CampusName) -> None:
-        """An instance that has started from an older one has committed nothing, and is stopped."""
+    def take_back(
+        self,
+        job: JobId,
+        save: CommittedSave,
+        holders: list[HostInfo],
+        campus: CampusName,
+        *,
+        is_later: bool = False,
+    ) -> None:
+        """An instance that has started from an older one has committed nothing, and is stopped.
+
+        `is_later` if whoever says it has seen a write that the ledger lacks.
+        """
         if self._outbox.doubt.review:  # a release may have followed the save
-            self._raise_limits(job, save)
+            self._raise_limits(job, save, is_later)
         family, old = self._jobs.find(job) or (None, None)
         if not (family and old) or (
             not old.saved and _epoch(save) <= old.outlived_epoch and self._is_unlisted(old)
@@ -185,7 +196,7 @@ class LostSaves:
         if any(gap.after.length <= gap.before.length for gap in gaps):
             return
         new = replace(old, saved=save.saved, output=save.output, gaps=gaps, holders=names, salvaged_end=None)
-        new = _with_limits(new, save)  # or the work that it saved may be past its old ones
+        new = _with_limits(new, save, is_later=True)  # or the work that it saved may be past its old ones
         read = submission.spec.read_jobs
         gathered = self._read_in_era_of(save, read) if submission.is_waiting else None
         if gathered is not None:
@@ -260,13 +271,13 @@ class LostSaves:
         self._jobs.amend(family, replace(started, held_for=None, rest=rest))
 
 
-def _with_limits(record: JobRecord, save: CommittedSave) -> JobRecord:
+def _with_limits(record: JobRecord, save: CommittedSave, is_later: bool) -> JobRecord:
     """Earlier releases name none. One that was set after an older save is not lifted by that."""
     if not save.needs:
         return record
     limits = ReleaseRequest(save.needs.memory, save.needs.disk, save.needs.cores, save.time_limit)
     needs, time_limit = raised(record.needs, record.time_limit, limits)
-    is_lifted = save.time_limit is None and record.checkpoint == save.saved.checkpoint
+    is_lifted = is_later and save.time_limit is None and record.checkpoint == save.saved.checkpoint
     return replace(record, needs=needs, time_limit=None if is_lifted else time_limit)
 
 

@@ -60,9 +60,8 @@ class UnheardHosts:
             if not host.revoked:
                 self._outbox.boundary()
                 self._names.add(host.name)
-                self._notes_needed.pop(host.name, None)
                 if not (review.has_old_ledger or host.campus in review.listed):
-                    self._notes_needed[host.name] = review.sequence or 0
+                    self._notes_needed.setdefault(host.name, review.sequence or 0)
                 self._outbox.put(Table.UNHEARD.key(host.name), self._notes_needed.get(host.name, True))
         if self._names:
             self._control.sweep_all(Sweep(JobState.HELD, reason=MAY_HAVE_SAVED, is_provisional=True))
