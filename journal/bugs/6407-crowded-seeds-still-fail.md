@@ -98,3 +98,5 @@ A new job can still overtake one whose files would not fit at all. Only an idle 
 
 146021559 passes since [a restore that queues for another campus may come home](../where-the-time-goes.md#the-third-round-of-changes), or only as its course has changed. So do the three other seeds above that were open.
 The expected failure is now scripted, in `tests/site/test_site_open_bugs.py`: small saves that come later keep a large first one waiting, since bands do not age.
+
+42001211, with `--crowd --networks`, failed the duty to save on 59dd88ce. A copy of 100 MB was crossing an uplink of 1.9 MB/s on its band's floor, behind restores, and was not there after 130 s. It passes again only as its course has changed.

@@ -8,7 +8,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from tidepool.client import JobSpec, downloads, vault
+from tidepool.client import JobSpec, downloads, renewal, vault
 from tidepool.client.submission import uploading
 from tidepool.files.blobs import PART_BYTES
 from tidepool.files.pack import pack_inputs
@@ -23,7 +23,8 @@ async def test_no_upload_of_a_submission_is_dropped_while_one_moves(
     for name, path in sources.items():
         path.write_bytes(random.Random(name).randbytes(parts * PART_BYTES))
     monkeypatch.setattr(vault, "QUICK_BYTES_A_SECOND", inf)
-    monkeypatch.setattr(vault, "time", SimpleNamespace(monotonic=lambda: one.now + time.monotonic()))
+    for module in (vault, renewal):
+        monkeypatch.setattr(module, "time", SimpleNamespace(monotonic=lambda: one.now + time.monotonic()))
 
     def upload(transport):
         with uploading(transport, lambda *_: one.pass_time(660)) as uploads:
