@@ -7,7 +7,7 @@ State: fixed.
 **Cause.** A restore begins from a ledger that has all of the backup, which was now the restored one. A merge takes only numbers in the table `skipped`, and a restore's jump is not noted there, since files under skipped numbers are kept for good.
 
 **Fix.** A recovery notes the jobs, uploads and revocations that it passes over, under names of their own. A restore's merge counts those as skipped, and does not store that.
-0.6.0 noted only the jobs. After its restore all the old ledger's uploads count, so a dataset that was removed since comes back.
+0.6.0 noted only the jobs. After its restore all the old ledger's uploads count, and the audit log says which datasets were [removed since](11167-late-folder-shares-a-removed-dataset.md).
 
 **Rejected.** Beginning from the old ledger, as happens before the next backup. After a week that would lose a week's users, tokens and settings.
 

@@ -120,7 +120,9 @@ def test_a_vault_that_turns_up_fills_a_later_backups_gaps(broker, tmp_path):
 @pytest.mark.parametrize("by_0_6", [False, True])
 def test_an_old_folder_is_merged_into_a_backup_of_the_restored_pool(broker, tmp_path, by_0_6):
     pool, vault = Pool(), Disk(tmp_path / "far/data/vault")
+    dataset(pool, vault, "removed")
     backup = back_up(pool, broker, tmp_path / "backup")
+    shutil.copytree(vault.directory, backup.vault)
     job = succeeded(pool, vault)
     dataset(pool, vault, "genome")
     reader = pool.submit(inputs=FILES)
@@ -130,6 +132,7 @@ def test_an_old_folder_is_merged_into_a_backup_of_the_restored_pool(broker, tmp_
         each for each in pool.ledger if each.startswith(("skipped/lost-u", "skipped/lost-r"))
     ] * by_0_6:
         del pool.ledger[key]
+    pool.core.datasets.remove("ada", "removed")
     later = pool.submit()
     assert not restore(pool, back_up(pool, broker, tmp_path / "later"), tmp_path / "second", far).warnings
     assert [pool.record(each).state for each in (job, reader, later)] == ["succeeded", "queued", "queued"]

@@ -23,7 +23,7 @@ from tidepool.broker.backup.old_folders import (
     stop_unless_damage,
     was_restored_beside,
 )
-from tidepool.broker.backup.old_settings import settings_to_take
+from tidepool.broker.backup.old_settings import settings_to_take, without_outdated_datasets
 from tidepool.broker.core.accounts.storage import LOST_JOBS
 from tidepool.broker.core.jobs.records import SUBMISSION_COUNTER
 from tidepool.broker.core.recovery.acceptance import LOST
@@ -160,7 +160,9 @@ def _merged(ours: list[Record], theirs: list[Record]) -> list[Record]:
         for each, last in ranges.items():
             if (key := Table.SKIPPED.key(counter + each.removeprefix(name))) not in ledger:
                 lost[key] = last
-    for writes in merge([*ours, *lost.items()], theirs, set_aside_name(theirs)):
+    for writes in merge(
+        [*ours, *lost.items()], without_outdated_datasets(ours, theirs), set_aside_name(theirs)
+    ):
         ledger |= writes
     return [(key, value) for key, value in ledger.items() if value is not None]
 

@@ -51,6 +51,16 @@ def settings_to_take(ours: list[Record], theirs: list[Record]) -> tuple[dict[str
     return writes, sorted(changed & changed_here)
 
 
+def without_outdated_datasets(ours: list[Record], theirs: list[Record]) -> list[Record]:
+    """Those that only the pool has replaced or removed. After a restore by 0.6.0, no number says so."""
+    our_rows, their_rows = LedgerRows(ours), LedgerRows(theirs)
+    outdated = set(map(_key_of, entries_lacking(their_rows, our_rows)))
+    outdated -= set(map(_key_of, entries_lacking(our_rows, their_rows)))
+    return [
+        (key, row) for key, row in theirs if not (key in outdated and key.startswith(Table.DATASET.key("")))
+    ]
+
+
 def _key_of(entry: Stored) -> str:
     if entry.action in (Act.DATA_PUT, Act.DATA_REMOVE):
         return Table.DATASET.key(f"{entry.user}/{entry.subject}")
