@@ -112,6 +112,7 @@ def detached(program):
     "rest",
     [
         "time.sleep(2)",
+        "import socket; (it := socket.socket(type=2)).sendto(b'x', ('localhost', 8125)); time.sleep(2)",
         "os.system('sleep 2')",
         "select.poll().poll(2000)",
         "select.select([], [], [], 2)",
@@ -132,6 +133,7 @@ async def test_it_is_waited_for_however_it_rests(start, monkeypatch, rest):
     "wait",
     [
         "signal.pause()",
+        "import socketserver; socketserver.UDPServer(('localhost', 8125), int).serve_forever()",
         "select.poll().poll()",
         "os.read(os.pipe()[0], 1) if not os.fork() else os.wait()",
         "threading.Thread(target=select.epoll().poll).start(); threading.Event().wait()",
@@ -147,6 +149,11 @@ async def test_one_that_can_do_no_more_or_serves_is_killed_without_blame(start, 
 async def test_nor_is_a_worker_lost_that_also_listens(start, brief):
     job = await start(detached(f"{LISTENING}; time.sleep(500); open('result', 'w')"))
     assert not (await job.finish()).is_success
+
+
+async def test_one_that_may_have_set_an_alarm_is_not_taken_to_have_finished(start, brief):
+    job = await start("mkfifo f; setsid bash -c 'trap : EXIT; read line <f' >/dev/null 2>&1 &")
+    assert (await job.finish()).is_of_leftovers
 
 
 @pytest.mark.parametrize("code", [0, 3])

@@ -14,6 +14,7 @@ from contextlib import suppress
 
 from tidepool import linux, process_tree
 
+_GIVEN_PORTS = range(32768, 61000)  # in any new network namespace
 _NEVER, _MILLISECONDS, _POINTER = range(3)
 # The calls that wait: their numbers on x86_64 and on arm64, the kind of their timeout, and its argument.
 _WAITS = (
@@ -101,9 +102,18 @@ def _listens(pid: int) -> bool:
         for each in _borrowed(pid):
             if stat.S_ISSOCK(os.fstat(each).st_mode):
                 with socket.socket(fileno=os.dup(each)) as copy:
-                    if copy.getsockopt(socket.SOL_SOCKET, socket.SO_ACCEPTCONN):
+                    if copy.getsockopt(socket.SOL_SOCKET, socket.SO_ACCEPTCONN) or _serves_datagrams(copy):
                         return True
     return False
+
+
+def _serves_datagrams(copy: socket.socket) -> bool:
+    """At an address of its own choice. One that only sends is given a port by the kernel."""
+    if copy.type != socket.SOCK_DGRAM or not (name := copy.getsockname()):
+        return False
+    if copy.family == socket.AF_UNIX:
+        return isinstance(name, str)
+    return copy.family in (socket.AF_INET, socket.AF_INET6) and name[1] != 0 and name[1] not in _GIVEN_PORTS
 
 
 def _waits_for_ever(pid: int, status: dict[str, str]) -> bool:
