@@ -264,7 +264,8 @@ def test_a_job_is_shown_no_larger_a_machine_than_some_host_is():
     job = pool.submit(key="once", max_memory=500 * GIB)
     assert pool.status(job).max_memory == 100 * GIB
     assert pool.submit(key="once", max_memory=500 * GIB) == job
-    assert pool.status(pool.submit(max_memory=50 * GIB)).max_memory == 50 * GIB
+    assert pool.status(pool.submit(key="less", max_memory=50 * GIB)).max_memory == 50 * GIB
+    refused(Code.CONFLICT, pool.submit, key="less", max_memory=60 * GIB)
 
 
 def test_growth_is_refused_where_it_cannot_happen():

@@ -233,7 +233,12 @@ class Admission:
         family = self._with_key(submission.user, submission.key)
         if family is None:
             return None
-        if not _is_repeated_by(family.submission, submission):
+        first = family.submission
+        if submission.spec.max_memory != first.spec.max_memory:  # which the first may have had lowered
+            demand = Demand.of(first, first.spec.needs)
+            lowered = within_offers(submission.spec, demand, self._directory.offers_on(demand.campuses))
+            submission = replace(submission, spec=lowered)
+        if not _is_repeated_by(first, submission):
             raise _key_is_taken(family)
         return Submitted(str(family.number), len(family.tasks), repeated=True)
 
@@ -410,8 +415,6 @@ def _is_repeated_by(first: Submission, again: Submission) -> bool:
     if again.contents and (first.contents, first.rerun_of) == (again.contents, None):
         return True
     spec = replace(again.spec, flavour=first.spec.flavour)
-    if spec.max_memory and first.spec.max_memory:
-        spec = replace(spec, max_memory=min(spec.max_memory, first.spec.max_memory))
     may_be_narrowed = spec.read_jobs or any(each.dataset != "" for each in again.spec.data.values())
     if may_be_narrowed and all(allows(spec.campuses, each) for each in first.spec.campuses):
         spec = replace(spec, campuses=first.spec.campuses or spec.campuses)
