@@ -9,6 +9,7 @@ from drills.chaos.layout import MIB, grid
 from tests.chaos.scripted import LONG, Pool
 from tests.site.test_site_alone import cut_off, on_north, with_a_holder_on_south
 from tests.site.test_site_drafts import record
+from tests.site.test_site_reboots import reboot
 from tests.site.test_site_trials import history
 from tidepool.host.core.events import CutOff, Probed
 from tidepool.model.job import Cause, Outcome
@@ -122,3 +123,37 @@ def test_a_line_that_is_handed_in_does_not_replace_a_trial_that_is_further():
     assert trial.is_executing
     pool.finish(job)
     assert record(pool, job).epoch == trial.epoch
+
+
+def test_a_new_controller_awaits_a_runner_that_it_never_met_by_the_work_that_is_not_saved():
+    pool = Pool(grid("north", 4, 1))
+    job = pool.saved_job(checkpoint_every=None)
+    known(pool, job).rest_until = inf  # no more saves
+    pool.run(3000)
+    (runner := pool.runner(job)).pause()
+    pool.controllers["north-site"].process.kill()
+    pool.controllers["north-site"].start()
+    pool.run(200)
+    runner.resume()
+    pool.run(60)
+    assert record(pool, job).epoch == 1 and pool.starts(job)[0].is_executing
+
+
+def test_a_parked_capture_is_taken_up_though_the_drafts_before_it_are_forgotten():
+    pool = Pool(grid("north", 4, 1), imitates_snapshots=True)
+    job = pool.saved_job()
+    cut_off(pool)
+    pool.run(60)
+    pool.controllers["north-site"].process.kill()
+    (runner := pool.runner(job)).agent.core._shares[job].ahead = None  # as a host of 0.6.0 does not note it
+    for machine in pool.machines.values():
+        reboot(pool, machine, 30.0)
+    pool.run(20)
+    pool.heal()
+    pool.run(20)
+    pool.controllers["north-site"].start()
+    pool.until(lambda: len(pool.starts(job)) == 2)
+    assert (pool.starts(job)[1].machine, pool.starts(job)[1].began_with) == (
+        runner,
+        pool.starts(job)[0].lines,
+    )
