@@ -11,6 +11,6 @@ The old ledger also ends a suspension of tokens.
 
 **Rejected.** Comparing both with the backup. Once the restored pool has been backed up, that is no common ancestor.
 
-**Left.** Holds and edits of jobs that both know, and the default image, are the restored pool's.
+**Left.** Holds and edits of jobs that both know, and the default image, are the restored pool's. The hold is an expected failure, the last of the file below.
 
 **Test.** `test_a_second_restore_takes_the_settings_that_only_the_old_ledger_changed` in `tests/server/test_repeated_restores.py`.

@@ -2,7 +2,7 @@
 
 State: open.
 
-**Found by** independent review of 0.6.0's records. None has been seen on later code, or looked for there.
+**Found by** independent review of 0.6.0's records. None was looked for again.
 
 | Seen | Record |
 |---|---|
@@ -13,6 +13,7 @@ State: open.
 | 694 statuses of a stampede showed too little work at risk. The three that were read were 2.5 s short of 69. | The same |
 | Of 3,400 simulated restores under churn, 1, 2 and 7 were stranded, and 9 at classes. After a lab's power cut, only 87% ran within five minutes. | [The week's misses](../misses-of-the-week.md), [pacing](../pacing-by-setbacks.md) |
 | No job that ended during a simulated cut of 500 hosts had handed in its results 15 minutes after it | [Trials](../trials.md#left) |
+| Seeds 1037, 1038, 1047, 1072, 1171 and 1188 of `drills.chaos --long-jobs` failed on dd2eb69c, which may be the check's fault. On 0.6.0, 110011188 and 110020990 failed a duty, with options that were not recorded. | [Fault simulation](../fault-simulation.md) has the last two |
 | Brokers and controllers of 0.5.0 grew by 1.4 and 1.8 MiB an hour, and a leader reached 1.6 GB | [Measuring 0.5.0](../measuring-0.5.0.md), [real full hosts](../real-full-hosts.md) |
 | A first pause grew 18 times for 10.6 times the size, and brief programs lose 13 to 18% before any restore | [Real programs](../real-programs-benchmark.md), [full speed](../full-speed.md) |
 

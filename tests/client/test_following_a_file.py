@@ -115,3 +115,9 @@ def test_the_end_comes_from_the_results(result, lines):
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="10430: it passes for one that has only grown")
 def test_a_change_at_the_top_of_a_large_file_that_also_grows_is_seen():
     assert b"new\n" in followed([(1, b"old\n" + LONGER), (1, b"new\n" + LONGER + b"more\n")])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="11183: it remembers only the present file")
+def test_a_restore_to_before_a_rotation_repeats_no_line():
+    states = [(1, b"a\nb\n", "old", b""), (1, b"c\n", "new", b"a\nb\n"), (2, b"a\nb\n", "restored", b"")]
+    assert followed(states) == b"a\nb\nc\n"

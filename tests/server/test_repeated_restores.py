@@ -378,3 +378,15 @@ def test_a_machine_that_may_have_been_revoked_is_kept_out(broker, tmp_path):
     pool.core.members.revoke("north-a1")
     restore(pool, backup, tmp_path / "new")
     assert pool.core.sites._directory.usable("north-a1") is None
+
+
+@is_open("11162: a job that both ledgers know keeps the restored pool's hold")
+def test_a_second_restore_takes_a_hold_that_only_the_old_ledger_has(broker, tmp_path):
+    pool = Pool()
+    job = pool.submit()
+    backup = back_up(pool, broker, tmp_path / "backup")
+    pool.core.control.hold("ada", job)
+    late = keep_ledger(pool, tmp_path / "late")
+    restore(pool, backup, tmp_path / "first", is_served=True)
+    restore(pool, backup, tmp_path / "second", keep_ledger(pool, tmp_path / "first"), late)
+    assert pool.record(job).state == "held"
