@@ -29,7 +29,8 @@ The old folder had all that the third column has. Besides, nothing took backups 
 
 `backup/old_ledgers.py` reads each folder's ledger from a copy, with those that it had set aside. One that another has gone on from is dropped.
 Usually one is left. If there are more, they are joined by the merge that a given-up broker's return uses. That merge takes only ids which the ledger has skipped or not come to.
-So it begins from the ledger with the lowest ids, unless another has skipped those. Tokens and limits are the first ledger's.
+So it first began from the ledger with the lowest ids, unless another had skipped those. That [took back what users had seen](bugs/11043-second-restore-runs-a-finished-job-again.md).
+It now begins from the last in use, which [can take the older one's jobs](bugs/10309-old-folder-left-after-the-next-backup.md) and [settings](bugs/11162-second-restore-ignores-changes-of-access.md).
 
 Run again, the experiment above keeps all that its third column does. As its controller's disk is lost too, the pool still waits for `broker recover`, and then holds its unfinished jobs.
 
