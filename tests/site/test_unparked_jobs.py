@@ -1,4 +1,4 @@
-"""A host that cannot park a job at a reboot of all stays, and hands it over once the others are back."""
+"""A host that cannot write a capture to its disk keeps it in memory, until another host has it."""
 
 import pytest
 
@@ -7,7 +7,7 @@ from tidepool.model.host_messages import Due
 
 
 @pytest.mark.parametrize("is_saving", [False, True])
-def test_it_repeats_nothing_though_a_save_was_in_flight(is_saving):
+def test_a_reboot_of_all_repeats_nothing_though_a_save_was_in_flight(is_saving):
     job = with_an_old_save(pool := seeing_signals())
     runner, run = pool.runner(job), pool.starts(job)[0]
     for machine in pool.machines.values():
@@ -24,3 +24,15 @@ def test_it_repeats_nothing_though_a_save_was_in_flight(is_saving):
 
 async def fail_to_write(key, state):
     return None
+
+
+def test_a_peer_that_cannot_write_the_only_draft_keeps_it_and_passes_it_on():
+    job = with_an_old_save(pool := seeing_signals())
+    pool.until(lambda: pool.status(job).draft_age_seconds < 5, 2000)
+    draft, runner = pool.oracle.records[job].draft, pool.runner(job)
+    for machine in pool.machines.values():
+        if machine is not runner and (job, draft) in machine.agent.in_memory:
+            machine.agent.keep = fail_to_write
+    runner.kill()
+    pool.until(lambda: len(pool.starts(job)) == 2, 100)
+    assert pool.starts(job)[1].origin == draft

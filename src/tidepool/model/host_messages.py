@@ -128,6 +128,7 @@ class Holding(Message, frozen=True):
     ahead: Ahead | None = None  # the latest that it was told, until the ledger's record has caught up
     uploading: int = 0  # bytes of its copies' output that want a `SetResultRate`
     receipts: tuple[SegmentReceipt, ...] = ()  # for the output that `Ask.hand_in` had it upload
+    unwritten: tuple[Checkpoint, ...] = ()  # those of `in_memory` for which a `Persist` has failed
     row: Row | None = None  # of its sweep's table, as its instance here has read it
 
 
@@ -370,7 +371,7 @@ class Transfer(Message, frozen=True):
 
 
 class Persist(Message, frozen=True):
-    """Write that draft to the disk. The holding then lists it as a copy, or else no longer at all."""
+    """Write that draft to the disk. The holding then lists it as a copy, or else as `unwritten`."""
 
     job: JobId
     checkpoint: Checkpoint

@@ -29,6 +29,7 @@ class Copies:
         self.added_at = -inf
         self.unchecked: int | None = None  # the disk that an earlier run's take, until they are verified
         self.base: Checkpoint | None = None
+        self.unwritten: tuple[Checkpoint, ...] = ()  # as in `Holding`
         self._persisting: set[Checkpoint] = set()
         self.host = host
         self._job = job
@@ -48,7 +49,7 @@ class Copies:
         return checkpoint in self.kept or any(each.checkpoint == checkpoint for each in self._arrivals())
 
     def persist(self, checkpoint: Checkpoint, may_write: bool, parked: Parked | None = None) -> bool:
-        """False if there is nothing to wait for."""
+        """False if that is to be reported at once."""
         if checkpoint not in self.kept or self.is_on_disk(checkpoint):
             return False
         if checkpoint in self._persisting:  # it may be on the disk already, where rule 5 keeps it
@@ -56,25 +57,28 @@ class Copies:
         if may_write:
             self._persisting.add(checkpoint)
             self._effects.append(PersistCopy(self._job, checkpoint, parked))
-        else:
-            self.drop(checkpoint)
-        return may_write
+        elif checkpoint not in self.unwritten:
+            self.unwritten += (checkpoint,)
+            return False
+        return True
 
     @property
     def is_persisting(self) -> bool:
         return bool(self._persisting)
 
-    def persisted(self, checkpoint: Checkpoint, succeeded: bool, may_stay: bool) -> None:
+    def persisted(self, checkpoint: Checkpoint, *, succeeded: bool) -> bool:
+        """Whether that is news. A draft that could not be written stays, as it may be the only one."""
         self._persisting.discard(checkpoint)
-        if not (succeeded or may_stay) and checkpoint in self.kept and not self.is_on_disk(checkpoint):
-            self.drop(checkpoint)
+        return succeeded or not self.persist(checkpoint, may_write=False)
 
     def add(self, copy: Copy, now: float) -> None:
         self.kept[copy.checkpoint] = copy
+        self.unwritten = tuple(each for each in self.unwritten if each != copy.checkpoint)
         self.verified_at, self.added_at = min(self.verified_at, now), now
 
     def forget(self, checkpoint: Checkpoint) -> None:
         self.kept.pop(checkpoint, None)
+        self.unwritten = tuple(each for each in self.unwritten if each != checkpoint)
         if checkpoint == self.base:
             self.base = None
         if not self.kept:

@@ -55,6 +55,9 @@ class Gap:
         elif host.can_send(job.id, copy.checkpoint) and not job.only_lends(host, copy.checkpoint):
             if not host.state.is_lent:
                 return False  # it may not write, and one of 0.6.0 would drop the draft instead
+            if copy.checkpoint in host.holdings[job.id].unwritten and not state.health.avoids(job, host):
+                state.health.back_off(job, host, state.tuning.transfer_backoff_seconds)
+                state.mark(job)  # another is chosen, and gets the draft from it
             state.order(host, Persist(job.id, copy.checkpoint))
             state.clock.again_in(state.tuning.retry_seconds)
             return True
