@@ -208,3 +208,13 @@ def test_a_silent_trial_whose_origin_is_in_reach_is_awaited_by_its_own_work():
     trial.machine.resume()
     pool.run(5)
     assert trial.is_executing and len(pool.starts(job)) == 2
+
+
+def test_a_draft_outlasts_a_failure_to_write_it():
+    job = with_an_old_save(pool := new_pool())
+    draft, runner = record(pool, job).draft, pool.runner(job)
+    (peer,) = (each for each in having(pool, (job, draft)) if each is not runner)
+    peer.agent.has_room_for = lambda job, size: False
+    runner.kill()
+    pool.until(lambda: len(pool.starts(job)) == 2)
+    assert pool.starts(job)[1].origin == draft
