@@ -55,3 +55,16 @@ With that mended, `restore-0.3.0` passed. On 0e51fb23, with packs and trials, so
 The held job's reason is the manual's: after a restore from an earlier release, an administrator must `release` it. The drill does that only after `broker recover`. In `restore-0.4.0` no earlier job started again, which would fit the same cause. With the drill releasing them, `restore-0.5.0` passed on b8df16bd. The other three were not run again.
 
 The drill now releases jobs with that reason, and leaves any other hold to be judged at the end. On 47fd06c8, `restore-0.5.0` and `restore-0.4.0` each passed once, with `--no-backlog`.
+
+## Datasets, edits and pairs
+
+The backlog now has an edit, a replaced dataset and a bound job. `FIRST+SECOND` follows two procedures with a timed backup between them, and `--pairs N` draws such pairs. Each run below was made once, on four cores of a busy machine.
+
+| Run | Result |
+|---|---|
+| `restore-twice+restore --seed 1`, with its backlog | Failed: two new brokers had not caught up in 240 s. They had copied 195 of 398 MB, which is what the default uplink allows. |
+| The same with `--seed 69 --uplink 200Mbit` | Passed |
+| The first eight of `--pairs 20 --seed 69 --uplink 200Mbit --no-backlog` | Seven passed. `restore-twice+restore-twice` was stopped to free the machine, while it was reading back its jobs. |
+| `restore-unsalvaged` and `upgrade-0.5.1`, with `--seed 69 --no-backlog` | Passed |
+
+The other twelve pairs were not run, nor was any other procedure with the new backlog.
