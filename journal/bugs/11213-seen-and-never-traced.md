@@ -18,3 +18,5 @@ State: open.
 | A first pause grew 18 times for 10.6 times the size, and brief programs lose 13 to 18% before any restore | [Real programs](../real-programs-benchmark.md), [full speed](../full-speed.md) |
 
 **No test.** No cause is known, and each came from a long run.
+
+[Checking the fixes](../checking-the-fixes.md) has three more that were seen once.

@@ -13,7 +13,7 @@ from tidepool.broker.vault.questions import AskVerdicts
 from tidepool.client import contents
 from tidepool.client.client import _submission_of
 from tidepool.model.data import AllowedOrigin, DatasetRequest
-from tidepool.model.errors import Code
+from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.site_messages import SiteHello
 from tidepool.model.spec import FEATURES, Bundle, JobSpec
 from tidepool.model.views import RerunRequest, UserRequest
@@ -302,3 +302,29 @@ def test_uploads_are_never_charged_less_than_their_distinct_parts_take():
         assert storage.used("ada") >= len(set().union(*kept.values())) * MB
         savings.append(storage.used("ada") / sum(each.size for each in kept))
     assert savings[-1] < 0.5
+
+
+@pytest.mark.xfail(
+    strict=True, raises=TidepoolError, reason="11322: the new dataset hides the old one's group"
+)
+def test_a_member_reruns_a_job_whose_dataset_was_removed_and_put_again_in_private():
+    pool = colleagues()
+    job = pool.submit("bob", data={"ref": put(pool, "ada", "ref", ONE, group="Lab").bundle})
+    pool.core.control.cancel("bob", job)
+    pool.core.datasets.remove("ada", "ref")
+    put(pool, "ada", "ref", ONE)
+    assert pool.core.admission.rerun("bob", job, RerunRequest()).jobs == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="11323: only the same files are unshared again")
+def test_an_unsharing_with_other_files_outlasts_a_restore():
+    pool = colleagues()
+    put(pool, "ada", "patients", ONE, group="Lab")
+    backup = list(pool.ledger.items())
+    put(pool, "ada", "patients", TWO)
+    stamp, kept = pool.core.stamp(), tuple(pool.core._outbox.revocations.values())
+    pool.ledger = dict(_recovered(backup, [], 0))
+    pool.restart()
+    pool.core.sites.connect("north-site", SiteHello("north:1", stamp, kept))
+    pool.flush()
+    assert not listed(pool, "bob")

@@ -126,3 +126,14 @@ def test_an_id_token_does_not_outlive_a_revocation():
     pool.core.accounts.revoke(ADA)
     refused(Code.UNAUTHENTICATED, sign_in, pool, signed="not yet shown", iat=ahead - 50)
     sign_in(pool)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="11320: the other campus keeps its claim")
+def test_a_provider_that_is_added_again_without_its_group_does_not_hand_that_over():
+    pool = with_providers()
+    sign_in(pool, EVE, groups=["genomics"])
+    pool.core.sign_ins.add(Provider("north.edu", "https://north", "pool", groups=("Genomics",)))
+    sign_in(pool, groups=["genomics"])
+    pool.core.sign_ins.add(Provider("north.edu", "https://north", "pool"))
+    sign_in(pool, groups=["genomics"])
+    assert sign_in(pool, EVE, groups=["genomics"]).group == ""

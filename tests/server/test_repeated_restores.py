@@ -390,3 +390,20 @@ def test_a_second_restore_takes_a_hold_that_only_the_old_ledger_has(broker, tmp_
     restore(pool, backup, tmp_path / "first", is_served=True)
     restore(pool, backup, tmp_path / "second", keep_ledger(pool, tmp_path / "first"), late)
     assert pool.record(job).state == "held"
+
+
+@is_open("11321: a dataset that both ledgers changed comes back shared")
+def test_a_second_restore_does_not_share_a_dataset_that_was_withdrawn_since(broker, tmp_path):
+    pool = Pool()
+    for user in ("ada", "bob"):
+        pool.core.accounts.set_user(UserRequest(user, group="Lab"))
+    pool.flush()
+    backup = back_up(pool, broker, tmp_path / "backup")
+    dataset(pool, Disk(tmp_path / "late/data/vault"), "patients")
+    put(pool, "ada", "patients", FILES, group="Lab")
+    late = keep_ledger(pool, tmp_path / "late")
+    restore(pool, backup, tmp_path / "first", is_served=True)
+    put(pool, "ada", "patients", FILES, group="Lab")
+    pool.core.datasets.remove("ada", "patients")
+    restore(pool, backup, tmp_path / "second", keep_ledger(pool, tmp_path / "first"), late)
+    assert not listed(pool, "bob")

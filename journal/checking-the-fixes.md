@@ -1,0 +1,52 @@
+# Checking the fixes to 0.6.0
+
+Everything ran on one machine of 32 cores, which other runs shared.
+
+## Scripts of known bugs
+
+Independent testers' scripts each show one bug on real processes. They are not in this repository.
+
+| Scripts | Commit | Right | The others |
+|---|---|--:|---|
+| Of 0.6.0's bugs, 10101 to 10505 | eabf0e59 | 109 of 109 | That of Java's memory passes only because `edit` now says what it cannot do ([10213](bugs/10213-raised-limit-does-not-reach-all.md)). |
+| Of earlier releases' bugs | a5bcb883 | 310 of 345 | 22 are [those that 0.6.0 did not pass](checking-0.6.md). 12 could not set up, for want of a program or a setting, among them all seven that boot a desktop. One ran out of time under a load of 70, and passed alone. |
+
+## What independent testing found
+
+Testing of 0.6.0 found 31 more bugs: 11000 to 11004, 11020 to 11036, and 11040 to 11048. The worst was a job that [succeeded with 116 of its 180 lines](bugs/11000-retaken-snapshot-keeps-old-output.md).
+Testing of the fixes then found 36, numbered from 11100 to 11183 and from 11320 to 11323. **About half of those were caused by a fix,** ten of them in the clients. So no fix here should be trusted before someone else has tried it.
+
+Two testers recorded clients under faults on the fixed code, in 15 runs, three of them through an upgrade from 0.6.0. Neither saw P1 to P3 broken. Holders do not open the packs that they vouch for, and a try at getting a bad pack saved failed.
+
+Seen once, and not traced:
+
+- A job at its time limit lost its last capture, after a controller's restart, an outage of the brokers and a drain of its host.
+- A job past `max_disk`, with both holders paused, stayed `restoring` until they returned, and then dropped its capture.
+- A second broker was killed seconds after the first had returned, and the pool served nothing for over a minute.
+
+## The fault simulation
+
+| Commit | Fresh seeds | Failed |
+|---|--:|---|
+| bd80afe4 | 1,050 in seven ordinary modes | 8. One was the check's fault, four led to fixes, and 140001008, 140002011 and 140002040 pass untraced, perhaps only as their course has changed. |
+| 1aadb674 | 840 in the same | [3](bugs/11300-crowded-seeds-stall.md) |
+| 1aadb674 | 120 with `--long-jobs` | [3](bugs/11301-work-is-still-repeated.md) |
+
+140001008 had `--reboots --cut-offs --sharing`, and the other two `--crowd` as well. On 0.6.0 about one seed in a thousand failed, so **the ordinary modes are worse than they were.**
+`--seeds 671117 --damage --reboots` fails the duty to start, as it does on 0.6.0: a new job tries a broken lab's hosts one by one.
+
+## What keeping work costs
+
+Simulated: seven hours of the teaching week's twin, with the nightly reboot and the first classes.
+
+```sh
+python -m drills.simulator.sweep out --variant small-week --policy tidepool --from 4 --hours 7 --warm-up 3 --seed 140101
+```
+
+| Seed | Lost time, %: 0.6.0 | fb0c85ff | Of that, redone: 0.6.0 | fb0c85ff | GB written a day: 0.6.0 | fb0c85ff |
+|---|--:|--:|--:|--:|--:|--:|
+| 140101 | 2.70 | **2.93** | 0.09 | 0.22 | 87 | 90 |
+| 140102 | 1.97 | **2.13** | 0.13 | 0.15 | 88 | 95 |
+| 140103 | 2.21 | 2.18 | 0.46 | 0.36 | 90 | 93 |
+
+The mean rose by 0.12 points, and no less work was redone. The cause is not known. Each reboot now writes the drafts in memory to disk, which fits the writes. The whole week was not run, nor the last code.
