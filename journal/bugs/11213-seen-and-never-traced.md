@@ -19,4 +19,4 @@ State: open.
 
 **No test.** No cause is known, and each came from a long run.
 
-[Checking the fixes](../checking-the-fixes.md) has three more that were seen once.
+[Checking the fixes](../checking-the-fixes.md) has four more that were seen once.
