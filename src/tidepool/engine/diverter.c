@@ -131,7 +131,7 @@ static long in_file(long number, long folder, const char *name, const void *buff
 
 /* The thread must have no handlers. Nothing else may run the code meanwhile, and the shim takes the lead out again by
  * dropping its page. So the thread must also be alone, and the page be as its file has it, and read-only. */
-EXPORT int lead_in(void) {
+static int write_lead(void) {
     const long thread = call->pid, next = call->data.instruction_pointer, room = PAGE - next % PAGE;
     const int is_loader = call->data.nr == __NR_openat && call->data.args[2] == O_CLOEXEC && end_of_leads - loaders_lead <= room;
     const char *lead = is_loader ? loaders_lead : short_lead;
@@ -149,8 +149,13 @@ EXPORT int lead_in(void) {
         SYS(close, folder);
         if (!is_written) return 0;
     }
-    return respond(call->data.nr), 1;
+    return 1;
 }
+
+/* Answers a call that has been led in. */
+EXPORT void let_go(void) { respond(call->data.nr); }
+
+EXPORT int lead_in(void) { return write_lead() && (let_go(), 1); }
 
 static int is_trapped(void) {
     switch (call->data.nr) { /* process 1 only watches these */
@@ -182,10 +187,12 @@ EXPORT int receive(int tells_all) {
         if (call->data.nr == __NR_rt_sigaction && call->data.args[0] == CODE) {
             if (!has_shim(call->pid)) give_shim(call->pid);
             respond(0);
-        } else if (note_caller(), has_shim(call->pid) || !lead_in()) {
+        } else if (note_caller(), has_shim(call->pid) || !write_lead()) {
             return news | HELD;
         } else if (is_sampled()) {
-            news |= SERVED;
+            return news | SERVED; /* Python lets it go, since a brief program would end before it was looked at */
+        } else {
+            let_go();
         }
         if (news || tells_all) return news;
     }

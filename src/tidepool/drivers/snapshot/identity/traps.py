@@ -138,6 +138,7 @@ class Traps:
             call, thread, architecture, number, _ = notification = seccomp.parse(self._call.raw)
             if news & _SERVED:
                 self._note_place(thread, number)
+                self._diverter.let_go()
             elif news & _HELD and number in rules.get(architecture, ()):
                 self._answer(notification)
             elif news & _HELD:
