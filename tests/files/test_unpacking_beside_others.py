@@ -153,7 +153,7 @@ def test_a_fetch_of_a_few_files_syncs_those_and_their_folders_and_nobody_elses(t
     } == set(synced)
 
 
-def test_a_file_that_appears_after_the_rot_scans_is_not_replaced(tmp_path, monkeypatch):
+def test_a_file_that_appears_after_the_last_look_is_not_replaced(tmp_path, monkeypatch):
     packed, here = contents_of(write(tmp_path / "source", {"a": b"ours"})), tmp_path / "here"
     look = module._Names.require_free
     monkeypatch.setattr(module._Names, "require_free", lambda *it: look(*it) or write(here, {"a": b"theirs"}))
