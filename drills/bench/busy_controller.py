@@ -1,116 +1,92 @@
-"""Simulates a scenario whose controllers take time to decide, and prints how soon lost jobs compute again.
+"""Simulates a scenario whose servers take time to decide, and prints how soon lost jobs compute again.
 
     python -m drills.bench.busy_controller [SCENARIO.toml] [--slowdown 5] [--seed 1] [--until SECONDS]
 
-The simulator's controllers are instant. Here each is busy for the CPU time that it really takes, times
+The simulator's servers are instant. Here each is busy for the CPU time that it really takes, times
 `--slowdown`, and works in turns as the product's does. So no two runs are quite alike.
 """
 
 import argparse
 import gc
-import time
-from collections import Counter, defaultdict
+from collections import Counter
 from functools import partial
 from pathlib import Path
-from typing import Any, cast
+from typing import cast
 from unittest.mock import patch
 
 import numpy as np
 
+from drills.bench.busy_servers import LEADER, BusyServers
 from drills.scenario import read_scenario
 from drills.simulator import pool
 from drills.simulator.accounts import Restore
 from drills.simulator.costs import Costs
-from drills.simulator.servers import Servers
-from tidepool.model.site_messages import FromCampus, ToCampus
 from tidepool.policy.tuning import Tuning
-from tidepool.site.campus import Mail
-from tidepool.site.server import TURN_SECONDS
 
 SCENARIO = Path(__file__).parents[1] / "scenarios" / "busy-controller.toml"
-FRAME_SECONDS = 30e-6  # for each message to a host, and its answer
 REPORT_SECONDS = 60
+TOO_BUSY = 0.9
+LEADER_SLOWDOWN = 2.0  # the scenario has a third of the biggest campus's jobs, and a sixth of the pool's
 
 
-class BusyServers(Servers):
-    def __init__(self, slowdown: float, *arguments: Any) -> None:
-        self._slowdown = slowdown
-        self._free_at: defaultdict[str, float] = defaultdict(float)
-        self.spent: defaultdict[str, float] = defaultdict(float)
-        self.longest_turn = 0.0
-        super().__init__(*arguments)
-
-    def _drain_campus(self, name: str, now: float) -> None:
-        if now >= self._free_at[name]:  # or the end of its turn stirs it
-            began, stop = time.thread_time(), time.monotonic() + TURN_SECONDS / self._slowdown
-            mail = self.campuses[name].drain(now, now, lambda: time.monotonic() > stop)
-            self._charge(name, time.thread_time() - began + FRAME_SECONDS * len(mail.to_hosts))
-            self.longest_turn = max(self.longest_turn, self._free_at[name] - now)
-            self._clock.at(self._free_at[name], self._send, name, mail)
-
-    def _pass_to_campus(self, link: int, message: ToCampus) -> None:
-        began = time.thread_time()
-        super()._pass_to_campus(link, message)
-        self._charge(message.campus, time.thread_time() - began)
-        self._clock.at(self._free_at[message.campus], self.stirred.setdefault, message.campus)
-
-    def _charge(self, name: str, seconds: float) -> None:
-        self.spent[name] += seconds * self._slowdown
-        self._free_at[name] = max(self._free_at[name], self._clock.now) + seconds * self._slowdown
-
-    def _send(self, name: str, mail: Mail) -> None:
-        now, campus = self._clock.now, self.campuses[name]
-        for host, order in mail.to_hosts:
-            self._deliver(host, order)
-        if mail.to_broker and name in self._routes:
-            link, generation = self._routes[name]
-            self._broker.set_time(now, now)
-            self._broker.sites.receive(link, FromCampus(name, generation, tuple(mail.to_broker)))
-            self._broker_stirred = True
-        if (
-            campus.state.dirty
-            or campus.state.to_hosts
-            or campus.state.to_broker
-            or campus.state.has_free_slot
-        ):
-            self.stirred[name] = None
-        if (wake_at := campus.next_wake) < self._wake_at[name]:
-            self._wake_at[name] = wake_at
-            self._clock.at(wake_at, self._wake, name, wake_at)
+def spread(seconds: list[float]) -> str:
+    return "{:.1f}, {:.1f} and {:.1f} s".format(*np.percentile(seconds or [np.nan], [50, 90, 99]))
 
 
 def describe(restores: list[Restore]) -> None:
     for cause in Counter(each.cause for each in restores):
         own = [each for each in restores if each.cause == cause]
-        median, p90, p99 = np.percentile([each.down_seconds for each in own], [50, 90, 99])
-        repeated, anew = sum(each.redone_seconds > 0.5 for each in own), sum(each.starts_over for each in own)
+        repeated = [each.redone_seconds for each in own if each.redone_seconds > 0.5]
         print(
-            f"{cause}: {len(own)} jobs were down for {median:.1f}, {p90:.1f} and {p99:.1f} s (50, 90, 99%); "
-            f"{repeated} repeated work, {anew} all of it"
+            f"{cause}: {len(own)} jobs down {spread([each.down_seconds for each in own])}; "
+            f"{len(repeated)} repeated {sum(repeated):.0f} s, at most {max(repeated, default=0):.0f}; "
+            f"{sum(each.starts_over for each in own)} started over"
         )
+
+
+def list_counts(servers: BusyServers) -> None:
+    for way, counts in servers.counts.items():
+        print(f"  {way}: " + ", ".join(f"{count} {kind}" for kind, count in counts.most_common()))
+        counts.clear()
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("scenario", type=Path, nargs="?", default=SCENARIO)
     parser.add_argument("--slowdown", type=float, default=5.0)
+    parser.add_argument("--leader", type=float, default=LEADER_SLOWDOWN, help="Slows it so much more.")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--until", type=int)
+    parser.add_argument("--counts", action="store_true", help="List each minute's messages by kind.")
     options = parser.parse_args()
     scenario = read_scenario(options.scenario)
-    gc.disable()  # or a controller would be charged for the simulator's objects
-    with patch.object(pool, "Servers", partial(BusyServers, options.slowdown)):
+    gc.disable()  # or a server would be charged for the simulator's objects
+    make_servers = partial(BusyServers, options.slowdown, options.slowdown * options.leader)
+    with patch.object(pool, "Servers", make_servers):
         simulation = pool.Pool(scenario, options.seed, Tuning(), Costs())
-    servers = cast(BusyServers, simulation._servers)
-    first, before = scenario.campuses[0].name, 0.0
+    servers, accounts = cast(BusyServers, simulation._servers), simulation.accounts
+    shares: dict[str, list[float]] = {scenario.campuses[0].name: [], LEADER: []}
     for until in range(REPORT_SECONDS, (options.until or int(scenario.duration)) + 1, REPORT_SECONDS):
         simulation.run(until)
         gc.collect()
-        busy, before = (servers.spent[first] - before) / REPORT_SECONDS, servers.spent[first]
+        for name, own in shares.items():
+            own.append(servers.spent[name] / REPORT_SECONDS - sum(own))
+        busy = ", ".join(f"{name} {own[-1]:.0%}" for name, own in shares.items())
         turn, servers.longest_turn = servers.longest_turn, 0.0
-        print(f"{until} s: {busy:.0%} busy, the longest turn {turn:.2f} s, {simulation.accounts.saves} saves")
+        print(f"{until} s: {busy}, the longest turn {turn:.2f} s, {accounts.saves} saves", flush=True)
+        if options.counts:
+            list_counts(servers)
     simulation.close()
-    describe(simulation.accounts.restores)
+    print("Three times are for 50, 90 and 99% of the jobs.")
+    starts = [job.started_at - job.submitted_at for job in accounts.jobs if job.started_at is not None]
+    print(f"starts: {len(starts)} jobs after {spread(starts)}")
+    saves = [at - simulation.accounts_by_job[job].submitted_at for job, at in servers.first_saved.items()]
+    print(f"first saves: {len(saves)} jobs after {spread(saves)}")
+    describe(accounts.restores)
+    for name, own in shares.items():
+        print(f"{name}: {servers.spent[name]:.0f} s busy, {sum(s > TOO_BUSY for s in own)} minutes over 90%")
+    lost = sum(sum(hour.lost.values()) for hour in accounts.hours)
+    print(f"lost time: {lost / sum(hour.job_seconds for hour in accounts.hours):.2%}")
 
 
 if __name__ == "__main__":
