@@ -17,6 +17,12 @@ Two runs left these open, for a third. Its scripts are first tried on 13 small m
 6. Do the changes that helped a simulated controller help a real one, and does the run reach its end?
 7. Are all answers right when the storm, the power-off and the stampede run under snapshots, with 325 to 427 hosts? Each needs a machine to itself.
 
+The third left the controllers as the limit. A fourth asks what doing less gains. Its scripts are first tried on 12 small machines.
+
+8. With waiting made free, one rate for each transfer, no writes for words and cached placement, how near to its limit is each phase, and what is the limit then?
+9. Why do jobs wait a minute after a reboot, which no simulation shows? Is it the leader?
+10. Do the promises, the failover's 5 s and rules 17 to 19 hold at this size?
+
 ## How it is measured
 
 `twenty-thousand-day`, real, with seed 307956: 20,000 unchanged jobs of 14 to 17 minutes, 2,000 brief ones at 390 s, and 3,001 agents of eight slots. [`drills.spread`](../drills/README.md#on-many-machines) ran them on 120 VMs with 474 cores, of which the hosts had 440.
