@@ -128,12 +128,33 @@ def test_an_id_token_does_not_outlive_a_revocation():
     sign_in(pool)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="11320: the other campus keeps its claim")
-def test_a_provider_that_is_added_again_without_its_group_does_not_hand_that_over():
+@pytest.mark.parametrize("how", ["used", "never used", "removed", "named for both", "an old claim"])
+def test_a_provider_that_is_added_again_without_its_group_does_not_hand_that_over(how):
     pool = with_providers()
     sign_in(pool, EVE, groups=["genomics"])
+    pool.flush()
+    claim = {key: row for key, row in pool.ledger.items() if key.startswith("group-home/")}
+    if how == "named for both":
+        pool.core.sign_ins.add(Provider("south.edu", "https://south", "pool", groups=("Genomics",)))
     pool.core.sign_ins.add(Provider("north.edu", "https://north", "pool", groups=("Genomics",)))
-    sign_in(pool, groups=["genomics"])
+    if how == "named for both":
+        pool.core.sign_ins.remove("south.edu")
+        pool.core.sign_ins.add(Provider("south.edu", "https://south", "pool"))
+    if how == "an old claim":
+        pool.flush()
+        pool.ledger |= claim
+    if how != "never used":
+        sign_in(pool, groups=["genomics"])
+    if how == "removed":
+        pool.core.sign_ins.remove("north.edu")
     pool.core.sign_ins.add(Provider("north.edu", "https://north", "pool"))
-    sign_in(pool, groups=["genomics"])
     assert sign_in(pool, EVE, groups=["genomics"]).group == ""
+    assert sign_in(pool, groups=["genomics"]).group.casefold() == "genomics"
+
+
+def test_a_group_that_two_merged_ledgers_gave_to_two_campuses_is_neithers():
+    pool = with_providers()
+    sign_in(pool, EVE, groups=["genomics"])
+    pool.flush()
+    pool.ledger["group-home/north.edu/genomics"] = pool.ledger["group-home/south.edu/genomics"]
+    assert [sign_in(pool, each, groups=["genomics"]).group for each in (ADA, EVE)] == ["", ""]

@@ -61,17 +61,21 @@ class SignIns:
         provider = replace(provider, domain=domain, groups=tuple(map(self._groups.named, provider.groups)))
         provider = replace(provider, trusts_email=provider.trusts_email or UNSET)  # which 0.6.0 can read
         check_range("the number of providers", len({*self._providers, domain}), 1, MAX_PROVIDERS)
-        if (old := self._providers.get(domain)) != provider:
-            self._providers[domain] = provider
+        if self._providers.get(domain) != provider:
+            self._settle_homes()  # which an earlier release, a merge or a crash may have left unsettled
             self._outbox.boundary()
+            self._providers[domain] = provider
             self._outbox.put(Table.PROVIDER.key(domain), provider)
             self._audit.record(Act.PROVIDER_ADD, domain, provider.issuer)
-            self._end_sharing(old, provider)
+            self._settle_homes()
+            self._end_sharing()
         return self.view
 
     def remove(self, domain: str) -> Providers:
-        del self._providers[domain := self.provider(domain).domain]
+        domain = self.provider(domain).domain
+        self._settle_homes()
         self._outbox.boundary()
+        del self._providers[domain]
         self._outbox.delete(Table.PROVIDER.key(domain))
         self._audit.record(Act.PROVIDER_REMOVE, domain)
         return self.view
@@ -99,9 +103,8 @@ class SignIns:
                 self._accounts.set_user(UserRequest(name, group=group))
                 self._accounts.add_token(name, token, provider.lifetime)
             self._store(name, replace(subject, group=group or ""))
-            if group and provider.domain not in (homes := self._homes.setdefault(group.casefold(), set())):
-                homes.add(provider.domain)
-                self._outbox.put(Table.GROUP_HOME.key(f"{provider.domain}/{group.casefold()}"), True)
+            if group and not provider.groups:
+                self._set_homes(group.casefold(), {provider.domain})
         expires_at = self._accounts.token_view(hash_token(token)).expires_at
         return SignedIn(name, self._accounts.get(name).group, token, expires_at or 0.0)
 
@@ -167,25 +170,38 @@ class SignIns:
     def _of_others(self, provider: Provider, groups: list[GroupName]) -> set[str]:
         """It may put no user in those, since nobody has said that its own of that name are the same."""
         folded = {name.casefold() for name in groups}
-        others = folded & self._named_groups()
-        unsettled = {each for each in folded - others if provider.domain not in self._homes.get(each, ())}
-        others |= {each for each in unsettled if self._homes.get(each)}
-        for account in self._accounts.in_groups(unsettled - others):
+        others = folded.intersection(self._namers())
+        others |= {each for each in folded if self._homes.get(each, set()) - {provider.domain}}
+        for account in self._accounts.in_groups(folded.difference(others, self._homes)):
             if self._domain_of(account.name) not in (None, provider.domain):
                 others.add(account.group.casefold())
         return others
 
-    def _named_groups(self) -> set[str]:
-        return {name.casefold() for each in self._providers.values() for name in each.groups}
+    def _namers(self) -> dict[str, set[str]]:
+        """The domains whose providers name each group."""
+        namers: dict[str, set[str]] = {}
+        for each in self._providers.values():
+            for group in each.groups:
+                namers.setdefault(group.casefold(), set()).add(each.domain)
+        return namers
 
-    def _end_sharing(self, old: Provider | None, new: Provider) -> None:
-        """A group is shared only among the providers that name it."""
-        given_up = {name.casefold() for name in old.groups} if old else set()
-        for group in sorted(given_up - {name.casefold() for name in new.groups}):
-            if self._homes.get(group, set()) > {new.domain}:
-                self._homes[group].remove(new.domain)
-                self._outbox.delete(Table.GROUP_HOME.key(f"{new.domain}/{group}"))
-        for account in self._accounts.in_groups(self._named_groups()):
-            own = self._providers.get(self._domain_of(account.name) or "")
-            if own and not own.groups and self._has_a_providers_group(account.name):
+    def _settle_homes(self) -> None:
+        """A group belongs to the providers that name it, and stays with the last that did."""
+        for group, domains in self._namers().items():
+            self._outbox.boundary()
+            self._set_homes(group, domains)
+
+    def _set_homes(self, group: str, domains: set[str]) -> None:
+        before, self._homes[group] = self._homes.get(group, set()), domains
+        for domain in sorted(before - domains):
+            self._outbox.delete(Table.GROUP_HOME.key(f"{domain}/{group}"))
+        for domain in sorted(domains - before):
+            self._outbox.put(Table.GROUP_HOME.key(f"{domain}/{group}"), True)
+
+    def _end_sharing(self) -> None:
+        namers = self._namers()
+        for account in self._accounts.in_groups(set(namers)):
+            domain = self._domain_of(account.name)
+            is_outsider = domain and domain not in namers[account.group.casefold()]
+            if is_outsider and self._has_a_providers_group(account.name):
                 self._accounts.set_user(UserRequest(account.name, group=""))
