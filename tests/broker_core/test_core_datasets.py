@@ -13,7 +13,7 @@ from tidepool.broker.vault.questions import AskVerdicts
 from tidepool.client import contents
 from tidepool.client.client import _submission_of
 from tidepool.model.data import AllowedOrigin, DatasetRequest
-from tidepool.model.errors import Code, TidepoolError
+from tidepool.model.errors import Code
 from tidepool.model.site_messages import SiteHello
 from tidepool.model.spec import FEATURES, Bundle, JobSpec
 from tidepool.model.views import RerunRequest, UserRequest
@@ -233,7 +233,7 @@ def test_a_merge_takes_the_datasets_of_a_restored_pool_and_keeps_a_version_that_
     merge(pool, restored)
     assert [(each.name[:5], each.bundle.digest, each.campuses) for each in listed(pool, "ada")] == [
         ("both", TWO.digest, ("north",)),
-        ("both-", ONE.digest, ()),
+        ("both-", ONE.digest, ("north",)),
         ("repla", TWO.digest, ("north",)),
     ]
 
@@ -304,27 +304,55 @@ def test_uploads_are_never_charged_less_than_their_distinct_parts_take():
     assert savings[-1] < 0.5
 
 
-@pytest.mark.xfail(
-    strict=True, raises=TidepoolError, reason="11322: the new dataset hides the old one's group"
-)
-def test_a_member_reruns_a_job_whose_dataset_was_removed_and_put_again_in_private():
+@pytest.mark.parametrize("group", ["", "Other"])
+@pytest.mark.parametrize("is_removed", [True, False])
+def test_a_member_reruns_a_job_whose_dataset_was_put_again_for_others(is_removed, group):
     pool = colleagues()
     job = pool.submit("bob", data={"ref": put(pool, "ada", "ref", ONE, group="Lab").bundle})
     pool.core.control.cancel("bob", job)
-    pool.core.datasets.remove("ada", "ref")
-    put(pool, "ada", "ref", ONE)
+    pool.core.datasets.remove("ada", "ref") if is_removed else put(pool, "ada", "ref", TWO)
+    pool.core.accounts.set_user(UserRequest("ada", group=group))
+    named = put(pool, "ada", "ref", ONE, group=group).bundle
     assert pool.core.admission.rerun("bob", job, RerunRequest()).jobs == 1
+    pool.core.accounts.set_user(UserRequest("carol", group="Lab"))
+    refused(Code.INVALID, pool.submit, "carol", data={"ref": named})
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="11323: only the same files are unshared again")
-def test_an_unsharing_with_other_files_outlasts_a_restore():
+@pytest.mark.parametrize("is_removed", [False, True])
+@pytest.mark.parametrize(
+    ("before", "later", "after"),
+    [
+        ((), ("north",), ("north",)),
+        (("north",), ("north", "south"), ("north",)),
+        (("north",), (), ("north",)),
+    ],
+)
+def test_an_unsharing_and_a_binding_outlast_a_restore_whatever_the_files(is_removed, before, later, after):
     pool = colleagues()
-    put(pool, "ada", "patients", ONE, group="Lab")
+    put(pool, "ada", "patients", ONE, group="Lab", campuses=before)
     backup = list(pool.ledger.items())
-    put(pool, "ada", "patients", TWO)
+    if is_removed:
+        pool.core.datasets.remove("ada", "patients")
+    put(pool, "ada", "patients", TWO, campuses=later)
     stamp, kept = pool.core.stamp(), tuple(pool.core._outbox.revocations.values())
     pool.ledger = dict(_recovered(backup, [], 0))
     pool.restart()
     pool.core.sites.connect("north-site", SiteHello("north:1", stamp, kept))
     pool.flush()
-    assert not listed(pool, "bob")
+    assert not listed(pool, "bob") and [each.campuses for each in listed(pool, "ada")] == [after]
+
+
+@pytest.mark.parametrize("is_removed", [False, True])
+def test_a_merge_shares_no_version_more_widely_than_its_owner_last_did(is_removed):
+    pool = colleagues()
+    pool.flush()
+    old = pool.ledger.copy()
+    put(pool, "ada", "patients", ONE, group="Lab")
+    lost = give_up(pool, old)
+    put(pool, "ada", "patients", TWO, campuses=("north",))
+    if is_removed:
+        pool.core.datasets.remove("ada", "patients")
+    pool.flush()
+    merge(pool, lost)
+    views = listed(pool, "ada")
+    assert [(each.group, each.campuses) for each in views] == [("", ("north",))] * (2 - is_removed)

@@ -392,8 +392,8 @@ def test_a_second_restore_takes_a_hold_that_only_the_old_ledger_has(broker, tmp_
     assert pool.record(job).state == "held"
 
 
-@is_open("11321: a dataset that both ledgers changed comes back shared")
-def test_a_second_restore_does_not_share_a_dataset_that_was_withdrawn_since(broker, tmp_path):
+@pytest.mark.parametrize("is_removed", [True, False])
+def test_a_second_restore_does_not_share_a_dataset_that_was_withdrawn_since(broker, tmp_path, is_removed):
     pool = Pool()
     for user in ("ada", "bob"):
         pool.core.accounts.set_user(UserRequest(user, group="Lab"))
@@ -403,7 +403,9 @@ def test_a_second_restore_does_not_share_a_dataset_that_was_withdrawn_since(brok
     put(pool, "ada", "patients", FILES, group="Lab")
     late = keep_ledger(pool, tmp_path / "late")
     restore(pool, backup, tmp_path / "first", is_served=True)
-    put(pool, "ada", "patients", FILES, group="Lab")
-    pool.core.datasets.remove("ada", "patients")
-    restore(pool, backup, tmp_path / "second", keep_ledger(pool, tmp_path / "first"), late)
-    assert not listed(pool, "bob")
+    put(pool, "ada", "patients", Bundle("2" * 64, 0))
+    if is_removed:
+        pool.core.datasets.remove("ada", "patients")
+    summary = restore(pool, backup, tmp_path / "second", keep_ledger(pool, tmp_path / "first"), late)
+    assert not listed(pool, "bob") and "dataset/ada/patients" in summary.warnings[0]
+    assert DIGEST in [each.bundle.digest for each in listed(pool, "ada")]

@@ -31,6 +31,11 @@ class Revocation(Struct, frozen=True, array_like=True):
     mac: str = field(name="seal")  # AFTER/MAC, since an older controller would not keep another field
 
     @property
+    def is_of_a_dataset(self) -> bool:
+        """Earlier releases take it for an unknown user's."""
+        return self.kind is Revoked.USER_TOKENS and self.name.startswith("{")
+
+    @property
     def named_before(self) -> str:
         """Empty in those of earlier releases."""
         return self.mac.rpartition("/")[0]

@@ -34,8 +34,8 @@ def settings_to_take(ours: list[Record], theirs: list[Record]) -> tuple[dict[str
     entries = entries_lacking(our_rows, their_rows)
     changed_here = set(map(_key_of, entries_lacking(their_rows, our_rows)))
     changed = {key for key in map(_key_of, entries) if key and here.get(key) != there.get(key)}
-    changed -= {key for key in changed if key.startswith(Table.DATASET) and key in there}  # the merge's part
-    writes = {key: there.get(key) for key in changed - changed_here}
+    merged = {key for key in changed if key.startswith(Table.DATASET) and key in there}
+    writes = {key: there.get(key) for key in changed - changed_here - merged}
     for user in (key.partition("/")[2] for key in list(writes) if key.startswith(Table.USER.key(""))):
         if subject := their_rows.raw(Table.SUBJECT).get(user):  # which says who chose her group
             writes[Table.SUBJECT.key(user)] = subject

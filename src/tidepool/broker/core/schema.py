@@ -11,7 +11,7 @@ from msgspec import Struct, field
 from msgspec.structs import replace
 
 from tidepool.broker.signer import LastIssued
-from tidepool.model.campuses import Campuses
+from tidepool.model.campuses import Campuses, allows
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.formats import Format
 from tidepool.model.ids import Address, Digest, GroupName, JobId, UserName
@@ -71,7 +71,7 @@ class Table(StrEnum):
     ORIGINS = "origins"  # Origins
     PROVIDER = "provider"  # its mail domain: Provider
     SUBJECT = "subject"  # user: Subject
-    GROUP_HOME = "group-home"  # mail domain/folded group: True, once that provider has put a user in it
+    GROUP_HOME = "group-home"  # mail domain/folded group: True, if that provider names it or last had it
     BACKUP_KEY = "backup-key"  # bytes
     KEY_CHANGE = "key-change"  # KeyChange, the last
     SUBMISSION = "submission"  # id: Submission
@@ -275,7 +275,7 @@ class Dataset(Struct, frozen=True):
     at: float
     group: GroupName = ""
     campuses: Campuses = ()
-    former_group: GroupName = ""  # if it has none now. Its users' jobs keep what they were given.
+    former_group: GroupName = ""  # that had these files. Its users' jobs keep what they were given.
 
     @property
     def full_name(self) -> str:
@@ -288,6 +288,13 @@ class Dataset(Struct, frozen=True):
     @property
     def former_key(self) -> str:
         return Table.FORMER_DATASET.key(f"{self.full_name}/{self.bundle.digest}")
+
+    def tightened(self, later: "Dataset") -> "Dataset":
+        """By its owner's later word on the name. Other files may be these with new times."""
+        shared = tuple(each for each in later.campuses if allows(self.campuses, each))
+        campuses = later.campuses if later.bundle == self.bundle else shared
+        bound = replace(self, campuses=campuses or self.campuses)
+        return bound if self.group in ("", later.group) else replace(bound, group="", former_group=self.group)
 
 
 class Kept(Struct, frozen=True):

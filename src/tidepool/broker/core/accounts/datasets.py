@@ -90,15 +90,15 @@ class Datasets:
         self._outbox.boundary()
         number, old = self._outbox.issue(UPLOAD_COUNTER), self._of_user[user].get(name)
         new = Dataset(number, user, name, bundle, self._clock.wall, group, campuses)
-        if old and old.bundle == bundle and not group:
-            new = replace(new, former_group=old.group or old.former_group)
         if old:
             self._retire(old)
+        if same := self._former.get((user, bundle.digest), {}).get(name):
+            new = replace(new, former_group=same.former_group if same.group in ("", group) else same.group)
         self._enter(new)
         self._outbox.put(new.key, new)
         self._audit.record(Act.DATA_PUT, name, group and f"for the group {group}", user)
-        if old and old.bundle == bundle and _tightened(old, new) != old:
-            self._outbox.log_revocation(Revoked.USER_TOKENS, msgspec.json.encode(new).decode())
+        if (old and old.group not in ("", group)) or campuses not in ((), old and old.campuses):
+            self._log_tightening(new)
         if old:
             self._storage.let_go(user, old.bundle)
         return self._view(new)
@@ -112,6 +112,8 @@ class Datasets:
         self._retire(dataset)
         self._outbox.delete(dataset.key)
         self._audit.record(Act.DATA_REMOVE, name, user=user)
+        if dataset.group:
+            self._log_tightening(replace(dataset, group=""))
         self._storage.let_go(user, dataset.bundle)
         return view
 
@@ -119,12 +121,15 @@ class Datasets:
         """From the revocation of a dataset's wider campuses or its group, which the ledger has lost."""
         later = msgspec.json.decode(revoked, type=Dataset)
         old = self._of_user[later.owner].get(later.name)
-        if old and old.bundle == later.bundle and old.number < later.number:
+        if old and old.number <= later.number:
             self._outbox.boundary()
             self._forget(old)
-            self._enter(new := _tightened(old, later))
+            self._enter(new := old.tightened(later))
             self._outbox.put(new.key, new)
             self._storage.let_go(old.owner, old.bundle)
+
+    def _log_tightening(self, dataset: Dataset) -> None:
+        self._outbox.log_revocation(Revoked.USER_TOKENS, msgspec.json.encode(dataset).decode())
 
     def get(self, user: UserName, name: str) -> DatasetView:
         return self._view(self._named(user, name))
@@ -197,8 +202,8 @@ class Datasets:
 
     def _may_read(self, user: UserName, known: Dataset) -> bool:
         """What her jobs were given stays hers to read, until she leaves its group."""
-        group = known.group or known.former_group
-        return known.owner == user or (group != "" and group == self._accounts.get(user).group)
+        group = self._accounts.get(user).group
+        return known.owner == user or (group != "" and group in (known.group, known.former_group))
 
     def _named(self, user: UserName, name: str) -> Dataset:
         """Her own goes before a colleague's."""
@@ -267,11 +272,6 @@ class Datasets:
         del self._of_bundle[dataset.bundle.digest][dataset.key]
         if not self._of_bundle[dataset.bundle.digest]:
             del self._of_bundle[dataset.bundle.digest]
-
-
-def _tightened(old: Dataset, new: Dataset) -> Dataset:
-    bound = replace(old, campuses=new.campuses or old.campuses)
-    return replace(bound, group="", former_group=old.group) if old.group not in ("", new.group) else bound
 
 
 def _bound_by(meant: list[Dataset], campuses: Campuses) -> Campuses:

@@ -1,14 +1,23 @@
-"""What a merge makes of the datasets that were put in the other ledger. No version and no binding is lost."""
+"""What a merge makes of the datasets that were put in the other ledger.
 
+No version and no binding is lost, and none is shared more widely than its owner's last word on its name.
+"""
+
+from collections import defaultdict
 from collections.abc import Callable, Iterator
+from functools import reduce
 from typing import TypeAlias
 
+from msgspec import json
 from msgspec.msgpack import encode
 from msgspec.structs import replace
 
+from tidepool.broker.core.accounts.audit import entries_lacking
 from tidepool.broker.core.accounts.storage import LOST_UPLOADS, UPLOAD_COUNTER
 from tidepool.broker.core.schema import Dataset, LedgerRows, SkippedNumbers, Table
+from tidepool.model.access import Act
 from tidepool.model.ids import UserName
+from tidepool.model.revocations import Revocation
 from tidepool.model.spec import Bundle
 
 Writes: TypeAlias = dict[str, bytes | None]
@@ -30,10 +39,19 @@ def merged_datasets(
         if old and is_same and former.campuses and is_new(UPLOAD_COUNTER, former.number):
             here[old.key] = replace(old, campuses=former.campuses)
             yield {old.key: encode(here[old.key])} | claim(UPLOAD_COUNTER, former.number)
+    tightenings = _tightenings_in(ours)
+    removals = (each for each in entries_lacking(theirs, ours) if each.action == Act.DATA_REMOVE)
+    removed = {f"{each.user}/{each.subject}" for each in removals}
     for _, new in theirs.rows(Table.DATASET, Dataset):
         if not is_new(UPLOAD_COUNTER, new.number):
             continue
         old = here.get(new.key)
+        words = [each for each in tightenings[new.key] if each.number >= new.number]
+        if old and not knew(old) and old.at >= new.at:
+            words.append(old)
+        elif not old and new.full_name in removed:
+            words.append(replace(new, group="", campuses=()))
+        new = reduce(Dataset.tightened, words, new)
         if sharers.get((new.group, new.name), new.owner) != new.owner:
             kept = [_renamed(new)]
             if old and old.bundle == new.bundle:
@@ -46,11 +64,20 @@ def merged_datasets(
         yield writes | claim(UPLOAD_COUNTER, new.number)
 
 
+def _tightenings_in(ledger: LedgerRows) -> defaultdict[str, list[Dataset]]:
+    found = defaultdict[str, list[Dataset]](list)
+    for _, each in ledger.rows(Table.REVOCATION, Revocation):
+        if each.is_of_a_dataset:
+            dataset = json.decode(each.name, type=Dataset)
+            found[dataset.key].append(dataset)
+    return found
+
+
 def _both(ours: Dataset, theirs: Dataset) -> list[Dataset]:
     """Neither was put in place of the other. The later has the name."""
     later, earlier = (theirs, ours) if theirs.at > ours.at else (ours, theirs)
     if later.bundle != earlier.bundle:
-        return [later, _renamed(earlier)]
+        return [later, _renamed(earlier.tightened(later))]
     return [replace(later, campuses=later.campuses or earlier.campuses)]
 
 

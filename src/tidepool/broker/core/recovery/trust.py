@@ -497,9 +497,7 @@ class LedgerTrust:
             case Revoked.USER_TOKENS if name == EVERYONE:
                 if self._outbox.doubt.review:  # later, it would leave no administrator
                     self._revoke_all_tokens()
-            case Revoked.USER_TOKENS if name.startswith(
-                "{"
-            ):  # which earlier releases take for an unknown user
+            case Revoked.USER_TOKENS if revocation.is_of_a_dataset:
                 self._datasets.tighten_again(name)
             case Revoked.USER_TOKENS:
                 self._accounts.revoke(name)
