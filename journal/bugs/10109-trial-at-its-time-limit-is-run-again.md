@@ -8,6 +8,6 @@ State: fixed. It cost time, and no answer.
 
 **Fix.** It waits to be adopted, as a trial that succeeds does, and the ledger then judges the limit.
 
-**Cost.** It keeps its slot until a broker is in reach. If its host is stopping too, it can [stall](11300-crowded-seeds-stall.md).
+**Cost.** It keeps its slot until a broker is in reach. If its host is stopping too, it could [stall](11300-crowded-seeds-stall.md).
 
 **Test.** `tests/host/test_stops.py`.

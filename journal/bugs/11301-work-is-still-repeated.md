@@ -11,4 +11,4 @@ State: open. It costs time, and no answer.
 | 2047 | A trial starts from the inputs while the draft's host is off. |
 | 2151, 141007042, 141007070, 141007074 | Not traced. In the last three the further work was still there at the start, so some may be the check's fault. |
 
-**Test.** `tests/chaos/test_open_seeds.py`.
+**Test.** An expected failure in `tests/site/test_site_known_limits.py`.

@@ -98,3 +98,27 @@ def test_work_that_is_kept_from_a_long_cut_is_charged():
     pool.finish(job)
     [usage] = pool.leader.meter.report(Account("ada", False, 1, 0), None, None).users
     assert usage.slot_seconds > 600
+
+
+@pytest.mark.parametrize(
+    "is_replaced", [False, pytest.param(True, marks=open_bug("11301: only the controller knew what it is"))]
+)
+def test_a_job_goes_on_from_a_save_that_had_reached_one_holder(is_replaced):
+    pool = Pool(grid("north", 4, 1), imitates_snapshots=True)
+    job = pool.saved_job(checkpoint_every=100.0)
+    holders, first = pool.holders(job), pool.starts(job)[0]
+
+    def having_more():
+        return [each for each in holders if len(each.disk.written) > 1]
+
+    pool.run(5)
+    for thin in holders:
+        pool.barriers.rates[thin.node] = MIB / 4
+    pool.until(having_more, 200)
+    assert len(having_more()) == 1
+    first.machine.power_off()
+    for controller in pool.controllers.values() if is_replaced else ():
+        controller.process.kill()
+        controller.start()
+    pool.until(lambda: len(pool.starts(job)) == 2, 600)
+    assert len(first.lines) - len(pool.starts(job)[1].began_with) < 20

@@ -129,3 +129,15 @@ def test_no_first_copy_is_kept_on_a_host_that_was_drained_while_it_was_sent():
     until_empty(pool)
     pool.until_saved(job, 200)
     assert target not in pool.holders(job)
+
+
+def test_a_job_crosses_an_uplink_if_its_copy_can_arrive_before_its_last_save_is_due():
+    labs = ("north-a", "north-b", "north-c")
+    pool = Pool((*grid("north", 3, 1), *grid("south", 3, 1)), (CampusPlan("north", uplink=2 * MIB),))
+    job = saved_on_first_labs(pool, labs)
+    pool.call(lambda core: core.control.release("ada", job))
+    pool.until_state(job, "running")
+    pool.run(CLOSES_AT - 130 - pool.clock.now)
+    first = pool.starts(job)[-1]
+    pool.call(lambda core: core.members.apply_plans((closing("north", *labs, uplink=2 * MIB),)))
+    pool.until(lambda: pool.starts(job)[-1] is not first, 125)

@@ -50,7 +50,8 @@ class Share:
         if line is None or (line.trial and line.trial.host != self._host):
             return self.parked is not None and line is None
         has_draft = any(each in self.copies.kept for each in line.drafts)
-        return self.parked is not None or (has_draft and line.state is not JobState.RUNNING)
+        is_parked = self.parked is not None and not line.has_outlived(self.parked.checkpoint)
+        return is_parked or (has_draft and line.state is not JobState.RUNNING)
 
     @property
     def unsaved_on_their_way(self) -> list[Checkpoint]:

@@ -8,7 +8,7 @@
 | is gone                         | waits for a peer that is due back with its draft                     |
 """
 
-from tidepool.model.host_messages import InstanceReport, Parked, Persist, Stay
+from tidepool.model.host_messages import InstanceReport, Parked, Persist, Phase, Stay
 from tidepool.model.job import JobState
 from tidepool.model.line import seen_by
 from tidepool.model.reasons import Reason
@@ -70,8 +70,10 @@ class Returns:
         return awaited is not None
 
     def _sees_off(self, job: Job, runner: Host, instance: InstanceReport) -> bool:
-        state, holders, proposal = self._state, job.save.holders, instance.proposal
-        is_last = proposal is not None and (proposal.must_be_saved or instance.ending is not None)
+        state, holders = self._state, job.save.holders
+        has_stopped = instance.phase in (Phase.FINISHING, Phase.ENDED)
+        proposal = instance.proposal or (instance.draft if has_stopped else None)
+        is_last = proposal is not None and (proposal.must_be_saved or has_stopped)
         if runner.back_in and (parked_on(job, runner) or not is_last):
             is_quick = self._seconds_to_save(job, runner) < QUICK_SAVE_SECONDS
             is_quicker = is_quick and runner.back_in > RESTORE_SECONDS
@@ -90,7 +92,7 @@ class Returns:
         if runner.is_erased_now:
             awaits_others = state.detector.are_many_due() or any(map(self._is_on_its_way, holders))
         else:  # a reclaim's capture has outlasted its job, and is only a delta
-            is_past_parking = instance.ending is not None and not parked_on(job, runner)
+            is_past_parking = has_stopped and not parked_on(job, runner)
             is_early = any(map(self._is_on_its_way, holders)) if holders else state.detector.are_many_due()
             awaits_others = is_past_parking and is_early
         if awaits_others:
