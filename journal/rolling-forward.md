@@ -71,7 +71,7 @@ The default place is on the broker's disk, as no other is known. That guards aga
 
 ## What users lose
 
-- With three brokers and no vault left, a ledger lacks the files that hold its finished jobs, and gives back only revocations and cancellations. 0.5.1 also took saves and limits from it. Controllers and hosts still give those back.
+- With three brokers and no vault left, a ledger lacks the files that hold its finished jobs, and at first gave back only revocations and cancellations. [It is now merged](bugs/11200-a-ledger-without-its-vault.md).
 - A restore no longer undoes a removal, unless it is given `--backup-only`.
 - With old folders, a restore reads the new vault once more.
 

@@ -11,6 +11,8 @@ The old ledger also ends a suspension of tokens.
 
 **Rejected.** Comparing both with the backup. Once the restored pool has been backed up, that is no common ancestor.
 
-**Left.** Holds and edits of jobs that both know, and the default image, are the restored pool's. The hold is an expected failure, the last of the file below.
+**Jobs, later** (`backup/old_choices.py`). That first fix left out holds, releases, edits and the default image and container. They now follow the same rule.
+Owners' changes are not in the audit log, so each field is compared with the backup, or with the job as it was submitted if the backup is no common ancestor.
+In that case a hold on either side stands, since a release on the other cannot be told from no change. The restore names the job if the hold is the pool's.
 
-**Test.** `test_a_second_restore_takes_the_settings_that_only_the_old_ledger_changed` in `tests/server/test_repeated_restores.py`.
+**Tests.** Those named `test_a_second_restore_takes_the_…` in `tests/server/test_repeated_restores.py`.

@@ -1,22 +1,80 @@
 """An old ledger keeps its finished jobs in files of the vault, which may be gone."""
 
+import msgspec
 import pytest
 
 from tests.broker_core.harness import Pool
 from tests.server import test_repeated_restores
-from tests.server.test_repeated_restores import DIGEST, is_open, keep_ledger, restore
+from tests.server.test_repeated_restores import keep_ledger, restore
 from tests.server.test_restore import back_up
+from tidepool.broker.vault.disk import Disk
+from tidepool.broker.vault.namespace import Namespace
+from tidepool.files import blobs
+from tidepool.model.job import Output
+from tidepool.model.views import UserRequest
 
 broker = test_repeated_restores.broker
-GONE = pytest.param(True, marks=is_open("11200: a ledger is taken whole or not at all"))
 
 
-@pytest.mark.parametrize("lacks_a_file", [False, GONE])
-def test_it_gives_back_the_jobs_that_it_has_itself(broker, tmp_path, lacks_a_file):
+def freeze(pool, *prefixes):
+    """Returns the cold file's name and blob."""
+    pool.flush()
+    pool.checking = False
+    records = [(key, pool.ledger.pop(key)) for key in list(pool.ledger) if key.startswith(prefixes)]
+    digest, blob = blobs.encode(msgspec.msgpack.encode(records))
+    name = f"{pool.core.stamp().sequence}-{digest}"
+    pool.ledger |= {"format": b"2", f"cold/{name}": b"1"}
+    return name, blob
+
+
+def ended(pool):
+    job = pool.running()
+    assert not pool.end(job, output=Output(), receipts=())
+    return job
+
+
+@pytest.mark.parametrize("is_older", [False, True], ids=["a later file", "one from before the backup"])
+def test_it_gives_back_the_jobs_that_it_has_itself(broker, tmp_path, is_older):
     pool = Pool()
     backup, job = back_up(pool, broker, tmp_path / "backup"), pool.submit()
-    if lacks_a_file:
-        pool.checking = False
-        pool.ledger |= {"format": b"2", f"cold/1-{DIGEST}": b""}
-    summary = restore(pool, backup, tmp_path / "new", keep_ledger(pool, tmp_path / "old"))
-    assert pool.record(job), summary.warnings
+    name, _ = freeze(pool)
+    if is_older:
+        pool.ledger[f"cold/1-{name.partition('-')[2]}"] = pool.ledger.pop(f"cold/{name}")
+    restore(pool, backup, tmp_path / "new", keep_ledger(pool, tmp_path / "old"))
+    assert pool.record(job).state == ("queued" if is_older else "held")
+
+
+def test_it_gives_back_ends_holds_and_settings_and_the_rest_when_its_file_turns_up(broker, tmp_path):
+    pool = Pool()
+    before, known = ended(pool), pool.running()
+    pool.core.control.hold("ada", held := pool.submit())
+    pool.flush()
+    backup = back_up(pool, broker, tmp_path / "backup")
+    assert not pool.end(known, output=Output(), receipts=())
+    gone, torn, running = ended(pool), ended(pool), pool.running()
+    pool.core.control.release("ada", held)
+    child = pool.submit(after=(gone,))
+    pool.core.accounts.set_user(UserRequest("bob", group="Lab"))
+    pool.core.accounts.add_token("bob", "later")
+    keys = (f"{table}/{job}" for table in ("job", "submission", "history") for job in (before, gone))
+    name, blob = freeze(pool, *keys, f"job/{torn}", "audit/", "member/", "offer/")
+    old = keep_ledger(pool, tmp_path / "old")
+    [warning] = restore(pool, backup, tmp_path / "new", old, is_served=True).warnings
+    assert "Part of the ledger" in warning and pool.core.accounts.authenticate("later").group == "Lab"
+    states = [pool.record(each).state for each in (before, known, torn, running, held, child)]
+    assert states == ["succeeded", "succeeded", "held", "queued", "queued", "held"]
+    namespace = Namespace.of_ledger_file(name)
+    Disk(tmp_path / "far/data/vault").put(namespace, namespace.upload[0], blob)
+    restore(pool, backup, tmp_path / "again", keep_ledger(pool, tmp_path / "new"), old, tmp_path / "far")
+    assert [pool.record(each).state for each in (gone, torn)] == ["succeeded"] * 2
+
+
+def test_a_task_whose_end_is_lost_is_held_though_others_of_its_array_run(broker, tmp_path):
+    pool = Pool()
+    backup, array = back_up(pool, broker, tmp_path / "backup"), pool.submit(array=2)
+    for job in pool.open("north", 2):
+        assert not pool.claim(job, "north-a1")
+    assert not pool.end(f"{array}.0", output=Output(), receipts=())
+    freeze(pool, f"job/{array}.0")
+    restore(pool, backup, tmp_path / "new", keep_ledger(pool, tmp_path / "old"))
+    assert [pool.status(f"{array}.{task}").state for task in range(2)] == ["held", "queued"]

@@ -33,14 +33,14 @@ from tidepool.broker.vault.namespace import Namespace
 from tidepool.cli import backup as commands
 from tidepool.files import blobs, segments
 from tidepool.files.bundle import BundleManifest
-from tidepool.model.access import BackupKeyRequest
+from tidepool.model.access import Act, BackupKeyRequest
 from tidepool.model.data import AllowedOrigin
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.formats import Format
 from tidepool.model.job import Gap, Head, Output, Stream
 from tidepool.model.platforms import ANYWHERE
 from tidepool.model.spec import Bundle
-from tidepool.model.views import JoinGrant, Member, RerunRequest, Role, UserRequest
+from tidepool.model.views import EditRequest, JoinGrant, Member, RerunRequest, Role, UserRequest
 from tidepool.node.folder import Folder
 
 broker, old = test_restore.broker, test_old_folders.old
@@ -380,16 +380,57 @@ def test_a_machine_that_may_have_been_revoked_is_kept_out(broker, tmp_path):
     assert pool.core.sites._directory.usable("north-a1") is None
 
 
-@is_open("11162: a job that both ledgers know keeps the restored pool's hold")
-def test_a_second_restore_takes_a_hold_that_only_the_old_ledger_has(broker, tmp_path):
+@pytest.mark.parametrize("is_backed_up_again", [False, True])
+def test_a_second_restore_takes_the_holds_and_edits_that_only_the_old_ledger_has(
+    broker, tmp_path, is_backed_up_again
+):
     pool = Pool()
-    job = pool.submit()
+    running = pool.running()
+    held, released, both, array = *(pool.submit() for _ in range(3)), pool.submit(array=3)
+    core = pool.core
+    core.control.hold("ada", released)
+    pool.flush()
     backup = back_up(pool, broker, tmp_path / "backup")
-    pool.core.control.hold("ada", job)
+    for job in (running, held, array):
+        core.control.hold("ada", job)
+    for job in (released, f"{array}.1"):
+        core.control.release("ada", job)
+    for job in (both, array):
+        core.editor.edit("ada", job, EditRequest(time_limit=500, priority=3))
+    core.editor.edit("ada", f"{array}.2", EditRequest(time_limit=700))
     late = keep_ledger(pool, tmp_path / "late")
     restore(pool, backup, tmp_path / "first", is_served=True)
-    restore(pool, backup, tmp_path / "second", keep_ledger(pool, tmp_path / "first"), late)
-    assert pool.record(job).state == "held"
+    pool.core.editor.edit("ada", both, EditRequest(time_limit=900))
+    first = keep_ledger(pool, tmp_path / "first")
+    if is_backed_up_again:
+        backup = back_up(pool, broker, tmp_path / "later")
+    [warning] = restore(pool, backup, tmp_path / "second", first, late).warnings
+    assert warning.endswith(f"stands: {f'job {released}, ' * is_backed_up_again}job {both}.")
+    jobs = (running, held, released, both, *(f"{array}.{task}" for task in range(3)))
+    assert [(pool.record(job).state, pool.record(job).time_limit) for job in jobs] == [
+        ("held", None),
+        ("held", None),
+        ("held" if is_backed_up_again else "queued", None),
+        ("queued", 900),
+        ("held", 500),
+        ("queued", 500),
+        ("held", 700),
+    ]
+    assert [pool.core._jobs.numbered(int(job)).submission.priority for job in (both, array)] == [3, 3]
+
+
+def test_a_second_restore_takes_the_default_image_that_only_the_old_ledger_has(broker, tmp_path):
+    pool = Pool()
+    backup, storage = back_up(pool, broker, tmp_path / "backup"), pool.core.storage
+    storage.finish_inputs("ada", DIGEST, number := storage.open_inputs("ada", FILES))
+    Disk(tmp_path / "late/data/vault").put(Namespace.of_inputs("ada", DIGEST, number), DIGEST, BLOB)
+    storage.set_default_image("ada", FILES)
+    pool.core.audit.record(Act.POOL_IMAGE, "")
+    late = keep_ledger(pool, tmp_path / "late")
+    restore(pool, backup, tmp_path / "first", is_served=True)
+    summary = restore(pool, backup, tmp_path / "second", keep_ledger(pool, tmp_path / "first"), late)
+    storage = pool.core.storage
+    assert storage.default_image == FILES and storage.has_inputs("ada", FILES) and not summary.warnings
 
 
 @pytest.mark.parametrize("is_removed", [True, False])

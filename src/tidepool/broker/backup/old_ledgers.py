@@ -13,8 +13,10 @@ from tempfile import TemporaryDirectory
 from typing import NamedTuple
 
 from msgspec.msgpack import encode
+from msgspec.structs import replace
 
 from tidepool.broker.backup.folder import Backup
+from tidepool.broker.backup.old_choices import choices_to_take
 from tidepool.broker.backup.old_folders import (
     UNREADABLE,
     cannot_read,
@@ -26,28 +28,35 @@ from tidepool.broker.backup.old_folders import (
 from tidepool.broker.backup.old_settings import settings_to_take, without_outdated_datasets
 from tidepool.broker.core.accounts.storage import LOST_JOBS
 from tidepool.broker.core.jobs.records import SUBMISSION_COUNTER
+from tidepool.broker.core.jobs.stored_jobs import StoredJobs
 from tidepool.broker.core.recovery.acceptance import LOST
 from tidepool.broker.core.recovery.merging import merge
-from tidepool.broker.core.schema import Appointment, LedgerRows, SkippedNumbers, Table
+from tidepool.broker.core.schema import Appointment, LedgerRows, SkippedNumbers, Submission, Sweep, Table
 from tidepool.broker.ledger import cold
 from tidepool.broker.ledger.checksum import position, terms
-from tidepool.broker.ledger.interface import Record
+from tidepool.broker.ledger.interface import Record, Writes
 from tidepool.broker.replication.lineage import has, is_idle, last_write
 from tidepool.broker.replication.process import EtcdUnfit
 from tidepool.broker.replication.storage import Storage, set_aside_name
 from tidepool.broker.room import NoRoom
 from tidepool.broker.vault.namespace import Namespace
 from tidepool.model.errors import Code, TidepoolError
+from tidepool.model.job import JobState
 from tidepool.model.revocations import Revocation
 from tidepool.node.folder import Layout
 
 _PASSED_OVER = (SUBMISSION_COUNTER, LOST_JOBS)
+MAY_HAVE_ENDED = (
+    "the records of finished jobs were lost with the brokers' disks, and it may be one of them. "
+    "Run `tidepool release` to run it."
+)
 
 
 class OldLedger(NamedTuple):
     folder: Path | None  # None for the backup's own
     records: list[Record]
     is_idle: bool = False  # it has taken no work since it was founded without some broker
+    is_partial: bool = False  # some of its cold files are lost
 
 
 @dataclass
@@ -80,15 +89,16 @@ async def roll_forward(taken: Backup, folders: Sequence[Path], scratch: Path) ->
             rolled.has_a_disks_word |= has(records, last_write(backup)) and not _awaits_a_controller(own)
             if has(backup, last_write(records)):
                 continue
-            try:
-                sound.append(OldLedger(folder, await _with_cold_files(records, folders), is_idle(records)))
-            except UNREADABLE:
-                rolled.owed += _logged_in(own, Table.REVOCATION)
-                rolled.warnings.append(
-                    f"Part of the ledger in {folder} was in the vault, and no folder has it. Only its "
-                    "cancellations and revocations are kept."
-                )
-    _join(rolled, _tips(sound))
+            readable, lost_until = await _with_cold_files(records, folders)
+            if lost_until > position(backup):
+                readable = _with_unsure_jobs_held(readable)
+            sound.append(OldLedger(folder, readable, is_idle(records), lost_until > 0))
+    whole = _tips([each for each in sound if not each.is_partial])
+    base = _base_among(whole, backup)
+    rolled.records, rolled.folders = base.records, [base.folder] if base.folder else []
+    partial = [each for each in _tips(sound) if each.is_partial]
+    for other in (each for each in (*whole, *partial) if each is not base):
+        _join(rolled, other, backup)
     rolled.owed = sorted({*rolled.owed, *_logged_in(rolled.records, Table.OWED)}, key=lambda w: w.number)
     rolled.records = [each for each in rolled.records if not each[0].startswith(Table.OWED.key(""))]
     return rolled
@@ -105,30 +115,55 @@ def _tips(ledgers: list[OldLedger]) -> list[OldLedger]:
     return sorted(unmerged or tips, key=lambda each: _last_id(each.records))
 
 
-def _join(rolled: Rolled, tips: list[OldLedger]) -> None:
-    """Begins from one that has all of the backup, which `rolled` holds, and of those from the last in use.
-
-    A merge takes back nothing of the ledger that it begins from.
-    """
-    heirs = [each for each in tips if has(each.records, last_write(rolled.records))] or list(tips)
+def _base_among(tips: list[OldLedger], backup: list[Record]) -> OldLedger:
+    """One that has all of the backup, and of those the last in use. A merge takes back nothing of it."""
+    heirs = [each for each in tips if has(each.records, last_write(backup))] or list(tips)
     heirs.sort(key=_recency, reverse=True)
-    base = next((each for each in heirs if all(_can_take(each.records, x.records) for x in heirs)), heirs[0])
-    rolled.records, rolled.folders = base.records, [base.folder] if base.folder else []
-    for other in (each for each in tips if each is not base):
-        if not _can_take(rolled.records, other.records):
-            rolled.warnings.append(
-                f"The ledger in {other.folder} was given up before the backup, and is left."
-            )
-            continue
-        settings, left = settings_to_take(rolled.records, other.records)
-        ledger = dict[str, bytes | None](_merged(rolled.records, other.records)) | settings
-        rolled.records = [(key, value) for key, value in ledger.items() if value is not None]
-        if left:
-            rolled.warnings.append(
-                f"These were changed both in {other.folder} and in the pool that went on without it, whose "
-                f"change stands: {', '.join(left)}."
-            )
-        rolled.folders += [other.folder] if other.folder else []
+    return next((each for each in heirs if all(_can_take(each.records, x.records) for x in heirs)), heirs[0])
+
+
+def _join(rolled: Rolled, other: OldLedger, backup: list[Record]) -> None:
+    ours, theirs = rolled.records, other.records
+    if other.is_partial:
+        rolled.owed += _logged_in(theirs, Table.REVOCATION)
+        rolled.warnings.append(
+            f"Part of the ledger in {other.folder} was in the vault, and no folder has it. Jobs that have "
+            "ended since the backup may be lost or run again, and new ones that may have ended are held."
+        )
+    if not _can_take(ours, theirs):
+        rolled.warnings.append(f"The ledger in {other.folder} was given up before the backup, and is left.")
+        return
+    name = set_aside_name(theirs) + "-part" * other.is_partial  # the whole is merged once its files turn up
+    if other.is_partial and name in LedgerRows(ours).raw(Table.MERGED):
+        return
+    choices, jobs_left = choices_to_take(ours, theirs, backup if has(theirs, last_write(backup)) else [])
+    merged = _merged(_written(ours, choices), theirs, name)
+    settings, left = settings_to_take(ours, theirs, merged)
+    rolled.records = _written(merged, settings)
+    if left := left + jobs_left:
+        rolled.warnings.append(
+            f"These were changed both in {other.folder} and in the pool that went on without it, whose "
+            f"change stands: {', '.join(left)}."
+        )
+    rolled.folders += [other.folder] if other.folder else []
+
+
+def _written(records: list[Record], *batches: Writes) -> list[Record]:
+    ledger = dict[str, bytes | None](records)
+    for writes in batches:
+        ledger.update(writes)
+    return [(key, value) for key, value in ledger.items() if value is not None]
+
+
+def _with_unsure_jobs_held(records: list[Record]) -> list[Record]:
+    """A finished job whose record is lost looks like one that has never had a turn."""
+    rows, writes = LedgerRows(records), {}
+    jobs, hold = StoredJobs(rows), Sweep(JobState.HELD, reason=MAY_HAVE_ENDED)
+    for name, submission in rows.rows(Table.SUBMISSION, Submission):
+        family = jobs.family(int(name))
+        if family and family.rest_count and submission.rest is JobState.QUEUED and not submission.is_waiting:
+            writes[Table.SUBMISSION.key(name)] = encode(replace(submission, rest=hold.state, rest_hold=hold))
+    return _written(records, writes)
 
 
 def _recency(ledger: OldLedger) -> tuple[bool, int, int]:
@@ -149,9 +184,9 @@ def _can_take(ours: list[Record], theirs: list[Record]) -> bool:
     return last >= _last_id(ours) or any(skipped.has(each, last + 1) for each in _PASSED_OVER)
 
 
-def _merged(ours: list[Record], theirs: list[Record]) -> list[Record]:
+def _merged(ours: list[Record], theirs: list[Record], its_name: str) -> list[Record]:
     """What a restore passed over counts as skipped, but only meanwhile: files under those are kept."""
-    rows, ledger = LedgerRows(ours), dict[str, bytes | None](ours)
+    rows, ledger = LedgerRows(ours), dict(ours)
     lost = dict[str, bytes]()
     for counter, name in LOST.items():
         ranges = {each: last for each, last in rows.raw(Table.SKIPPED).items() if each.startswith(f"{name}/")}
@@ -160,11 +195,7 @@ def _merged(ours: list[Record], theirs: list[Record]) -> list[Record]:
         for each, last in ranges.items():
             if (key := Table.SKIPPED.key(counter + each.removeprefix(name))) not in ledger:
                 lost[key] = last
-    for writes in merge(
-        [*ours, *lost.items()], without_outdated_datasets(ours, theirs), set_aside_name(theirs)
-    ):
-        ledger |= writes
-    return [(key, value) for key, value in ledger.items() if value is not None]
+    return _written(ours, *merge([*ours, *lost.items()], without_outdated_datasets(ours, theirs), its_name))
 
 
 def _last_id(records: list[Record]) -> int:
@@ -207,7 +238,7 @@ async def _ledgers_in(folder: Path, scratch: Path, warnings: list[str]) -> list[
     return [each.records for each in found if each]
 
 
-async def _with_cold_files(records: list[Record], folders: Sequence[Path]) -> list[Record]:
+async def _with_cold_files(records: list[Record], folders: Sequence[Path]) -> tuple[list[Record], int]:
     async def read_file(name: str) -> bytes:
         namespace = Namespace.of_ledger_file(name)
         for folder in filter(has_vault, folders):
@@ -215,4 +246,4 @@ async def _with_cold_files(records: list[Record], folders: Sequence[Path]) -> li
                 return vault.get(namespace, namespace.upload[0])
         raise TidepoolError(Code.NOT_FOUND, f"No folder has {name}.")
 
-    return await cold.whole(records, read_file)
+    return await cold.readable_part(records, read_file)

@@ -5,11 +5,14 @@ Each side's audit log says what it has changed since they parted. If both change
 
 from collections.abc import Iterator
 
-from msgspec.msgpack import decode
+from msgspec.msgpack import decode, encode
+from msgspec.structs import replace
 
 from tidepool.broker.core.accounts.audit import Stored, entries_lacking
-from tidepool.broker.core.schema import ONLY, Dataset, LedgerRows, Table
+from tidepool.broker.core.accounts.storage import UPLOAD_COUNTER
+from tidepool.broker.core.schema import ONLY, Dataset, Inputs, LedgerRows, Table
 from tidepool.broker.ledger.interface import Record
+from tidepool.broker.replication.lineage import has, last_write
 from tidepool.model.access import Act, id_of
 from tidepool.model.revocations import EVERYONE, Revocation, Revoked
 from tidepool.model.views import JoinGrant, Role
@@ -26,23 +29,36 @@ _OF_THE_POOL: dict[str, Table] = {
     Act.POOL_BACKUP_KEY: Table.BACKUP_KEY,
     Act.POOL_NOTIFY: Table.NOTIFY,
 }
+_DEFAULTS: dict[str, str] = {Act.POOL_IMAGE: "is_default_image", Act.POOL_CONTAINER: "is_default_container"}
 
 
-def settings_to_take(ours: list[Record], theirs: list[Record]) -> tuple[dict[str, bytes | None], list[str]]:
+def settings_to_take(
+    ours: list[Record], theirs: list[Record], merged: list[Record]
+) -> tuple[dict[str, bytes | None], list[str]]:
     """The writes, to follow the merge of those two, and the keys of the settings that differ all the same."""
     our_rows, their_rows, here, there = LedgerRows(ours), LedgerRows(theirs), dict(ours), dict(theirs)
     entries = entries_lacking(our_rows, their_rows)
     changed_here = set(map(_key_of, entries_lacking(their_rows, our_rows)))
-    changed = {key for key in map(_key_of, entries) if key and here.get(key) != there.get(key)}
-    merged = {key for key in changed if key.startswith(Table.DATASET) and key in there}
-    writes = {key: there.get(key) for key in changed - changed_here - merged}
+    changed = set(map(_key_of, entries))
+    issued = {each.subject for each in entries if each.action == Act.TOKEN_ISSUE}
+    if has(theirs, last_write(ours)):  # then every difference is theirs, even if their audit log is lost
+        tables = (Table.DATASET, *_BY_SUBJECT.values(), *_OF_THE_POOL.values())
+        changed |= {key for key in (*here, *there) if key.partition("/")[0] in tables}
+        issued = {id_of(digest) for digest in (*their_rows.raw(Table.TOKEN), *their_rows.raw(Table.JOIN))}
+    defaults = {
+        act: _default_taken(LedgerRows(merged), their_rows, _DEFAULTS[act]) for act in changed & {*_DEFAULTS}
+    }
+    changed = {key for key in changed if here.get(key) != there.get(key) or defaults.get(key)}
+    datasets = {key for key in changed if key.startswith(Table.DATASET) and key in there}  # the merge's part
+    writes = {key: there.get(key) for key in changed - changed_here - datasets - {*defaults}}
+    for act in sorted(defaults.keys() - changed_here):
+        writes |= defaults[act]
     for user in (key.partition("/")[2] for key in list(writes) if key.startswith(Table.USER.key(""))):
         if subject := their_rows.raw(Table.SUBJECT).get(user):  # which says who chose her group
             writes[Table.SUBJECT.key(user)] = subject
     for row in (here[key] for key in list(writes) if key.startswith(Table.DATASET.key(""))):
         former = decode(row, type=Dataset).former_key
         writes[former] = there.get(former, row)
-    issued = {each.subject for each in entries if each.action == Act.TOKEN_ISSUE}
     for digest in _tokens_in_force(our_rows, their_rows, issued):
         keys = (table.key(digest) for table in (Table.TOKEN, Table.JOIN, Table.ISSUED, Table.DEMOTED))
         writes |= {key: there[key] for key in keys if key in there}
@@ -61,7 +77,26 @@ def without_outdated_datasets(ours: list[Record], theirs: list[Record]) -> list[
     ]
 
 
+def _default_taken(ours: LedgerRows, theirs: LedgerRows, mark: str) -> dict[str, bytes]:
+    """Moves that mark to the upload that has it there."""
+    old, new = (
+        {name: each for name, each in side.rows(Table.INPUTS, Inputs) if getattr(each, mark)}
+        for side in (ours, theirs)
+    )
+    if old.keys() == new.keys():
+        return {}
+    writes = {Table.INPUTS.key(name): encode(replace(each, **{mark: False})) for name, each in old.items()}
+    for name, their in new.items():
+        if not ((kept := ours.row(Table.INPUTS, name, Inputs)) and kept.whole):
+            kept = replace(their, **dict.fromkeys(_DEFAULTS.values(), False))
+            writes[Table.MERGED.key(f"{UPLOAD_COUNTER}/{their.number}")] = encode(True)
+        writes[Table.INPUTS.key(name)] = encode(replace(kept, is_uncharged=False, **{mark: True}))
+    return writes
+
+
 def _key_of(entry: Stored) -> str:
+    if entry.action in _DEFAULTS:
+        return entry.action
     if entry.action in (Act.DATA_PUT, Act.DATA_REMOVE):
         return Table.DATASET.key(f"{entry.user}/{entry.subject}")
     if table := _BY_SUBJECT.get(entry.action):

@@ -88,6 +88,17 @@ async def whole(records: list[Record], read: Read) -> list[Record]:
     return _merged(records, await _read_files(records, read))
 
 
+async def readable_part(records: list[Record], read: Read) -> tuple[list[Record], int]:
+    """Also the sequence of the latest file that `read` did not find, or else 0."""
+    files, lost_until = dict[str, list[Record]](), 0
+    for name in _named(records, _POINTER):
+        try:
+            files[name] = await _read_file(read, name)
+        except TidepoolError:
+            lost_until = max(lost_until, int(name.partition("-")[0]))
+    return _merged(records, files), lost_until
+
+
 class ColdTerm:
     """Read through it before writing through it."""
 

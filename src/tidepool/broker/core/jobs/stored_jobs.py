@@ -72,11 +72,17 @@ class StoredJobs:
             numbers += submission.reruns if (submission := self.submission(each)) else ()
         return [run for each in numbers for run in self._states(each).items()]
 
-    def _states(self, number: int) -> dict[int, JobState]:
+    def family(self, number: int) -> Family | None:
+        """With its records, and none of its counts."""
         if (submission := self.submission(number)) is None:
-            return {}
+            return None
         family = Family.of(number, submission)
         family.records.update(self.records(number))
+        return family
+
+    def _states(self, number: int) -> dict[int, JobState]:
+        if (family := self.family(number)) is None:
+            return {}
         return {task: state for task in family.tasks if (state := family.state_of(task))}
 
     def record(self, job: JobId) -> JobRecord | None:
