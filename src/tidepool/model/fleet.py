@@ -1,6 +1,7 @@
 """The machines of a pool and the links between them. Rates are bytes a second."""
 
 from enum import StrEnum
+from functools import lru_cache
 from typing import Protocol
 
 from msgspec import Struct
@@ -120,7 +121,35 @@ class Requirements(Protocol):
     def features(self) -> tuple[str, ...]: ...
 
 
-class Offer(Struct, frozen=True):
+class Demand(Struct, frozen=True, cache_hash=True):
+    """All that decides which offers could run a job. An array's jobs mostly have the same."""
+
+    needs: Resources
+    architecture: str
+    runtime: str
+    flavour: Flavour | None
+    labels: tuple[str, ...]
+    features: tuple[str, ...]
+    disk_with_data: int
+    platform: Platform | None
+    limits: tuple[ProcessLimits, ...]
+
+
+def demand_of(record: JobRecord, spec: JobSpec, platform: Platform | None) -> Demand:
+    asked = spec.architecture, spec.runtime, spec.flavour, spec.labels, spec.features
+    return Demand(record.needs, *asked, _disk_with_data(spec), platform, _limits_of(record))
+
+
+def _disk_with_data(spec: JobSpec) -> int:
+    return spec.disk + spec.data_disk if spec.data or spec.job_data else 0
+
+
+def _limits_of(record: JobRecord) -> tuple[ProcessLimits, ...]:
+    """That its saved snapshot and its draft need."""
+    return tuple([each.limits for each in (record.saved, record.draft_proposal) if each and each.limits])
+
+
+class Offer(Struct, frozen=True, cache_hash=True):
     """What a host lends when nothing is on it."""
 
     slots: int
@@ -157,17 +186,13 @@ class Offer(Struct, frozen=True):
 
     def lacks_limits(self, record: JobRecord) -> str:
         """For the job's saved snapshot, or its draft."""
-        saved, draft = record.saved, record.draft_proposal
-        if self.limits is None:
-            return ""
-        return self.limits.lacks(saved.limits if saved else None) or self.limits.lacks(
-            draft.limits if draft else None
-        )
+        return self._lacks_any(_limits_of(record))
+
+    def _lacks_any(self, needed: tuple[ProcessLimits, ...]) -> str:
+        return next(filter(None, map(self.limits.lacks, needed)), "") if self.limits else ""
 
     def could_run(self, record: JobRecord, spec: JobSpec, platform: Platform | None) -> bool:
-        """Once whatever is there has ended. Controllers place by this, and drains wait by it."""
-        fits = self.suits(spec) and record.needs.within(self.total)
-        return fits and not (self.lacks(platform) or self.lacks_limits(record))
+        return meets(self, demand_of(record, spec, platform))
 
     def can_run(self, job: Requirements) -> bool:
         return (
@@ -180,9 +205,18 @@ class Offer(Struct, frozen=True):
 
     def suits(self, spec: JobSpec) -> bool:
         """Whether the job could run here, the sizes that it asks for aside."""
-        return self.can_run(spec) and (
-            not (spec.data or spec.job_data) or spec.disk + spec.data_disk <= self.total.disk
-        )
+        return self.can_run(spec) and _disk_with_data(spec) <= self.total.disk
+
+
+@lru_cache(1 << 15)
+def meets(offer: Offer, demand: Demand) -> bool:
+    """Once whatever is there has ended. Controllers place by this, and drains wait by it."""
+    fits = demand.needs.within(offer.total) and demand.disk_with_data <= offer.total.disk
+    return (
+        fits
+        and offer.can_run(demand)
+        and not (offer.lacks(demand.platform) or offer._lacks_any(demand.limits))
+    )
 
 
 class Room(Struct, frozen=True):

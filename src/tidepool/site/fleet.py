@@ -4,6 +4,7 @@ from collections import deque
 from collections.abc import Collection
 from itertools import takewhile
 from math import inf
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
@@ -41,6 +42,19 @@ def left_of(room: Room, taken: Collection[Resources]) -> Room:
     )
 
 
+class Cores(NamedTuple):
+    """A host's."""
+
+    lent: int = 0
+    machine: int = 0  # lent or not. With 0, two more than its jobs take are assumed.
+    free: int = 0
+
+    def spare(self, more: int = 0) -> int | None:
+        """That its jobs would leave to its agent, with so many more taken. None if it would run no job."""
+        taken = self.lent - self.free + more
+        return max(0, (self.machine or taken + 2) - taken) if taken else None
+
+
 class Campus:
     def __init__(self, name: CampusName, uplink: Duplex) -> None:
         self.name = name
@@ -73,6 +87,7 @@ class Lab:
         self.copies = Link(name, 0.0)  # and of their `copies`
         link.outward.copies = link.inward.copies = self.copies
         self.free: dict[Host, None] = {}  # ready, with a slot that nothing has booked
+        self.free_by_cores: dict[Cores, dict[Host, None]] = {}  # the same hosts
         self.in_touch = 0
         self.slots = 0  # of its ready hosts
         self.free_slots = 0
@@ -133,6 +148,11 @@ class Host:
         self.rival_heard_at = 0.0
         self.holder_of: dict[JobId, LabName | None] = {}  # the jobs that it is to hold, and where each runs
         self.missed_aborts: list[Abort] = []  # while it was out of touch
+        # `Fleet.recount` works out the rest from the above.
+        self.takes_more = False
+        self.unbooked = NO_ROOM
+        self.cores = Cores()
+        self.spare_cores: int | None = None
         self.counted_platform: Platform | None = None  # under which `Fleet.platforms` has it
         self.counted = (0, 0, 0, 0, 0, 0)  # its part of its lab's slots, memory and cores: lent, and free
 
@@ -152,10 +172,6 @@ class Host:
     @property
     def peer(self) -> Peer:
         return Peer(self.name, self.address, self.own_address)
-
-    @property
-    def takes_more(self) -> bool:
-        return self.state is HostState.READY and not self.drained
 
     @property
     def keeps_copies(self) -> bool:
@@ -183,19 +199,10 @@ class Host:
     def spare_memory(self) -> int:
         return self.room.free.memory + self.unused_memory - self.held
 
-    def spare_cores(self, more: int = 0) -> int | None:
-        """That its jobs would leave to its agent, with so many more taken. None if it would run no job."""
-        if self.offer is None or not (taken := self.offer.total.cores - self.unbooked.free.cores + more):
-            return None
-        guess = self.offer.total.cores if self.offer.slots > 1 else taken + 2
-        return max(0, (self.offer.machine_cores or guess) - taken)
-
-    @property
-    def unbooked(self) -> Room:
-        return left_of(self.room, self.bookings.values()) if self.bookings else self.room
-
     def room_for(self, job: JobId | None) -> Room:
         """What is neither booked nor kept for a job ahead of that one."""
+        if not (self.reservations or self.booked_copies):
+            return self.unbooked
         ahead = [self.reservations[each] for each in takewhile(lambda each: each != job, self.reservations)]
         room = left_of(self.unbooked, ahead)
         if coming := sum(self._yet_to_come(each) for each in self.booked_copies if each != job):
@@ -348,7 +355,8 @@ class Fleet:
 
     def recount(self, host: Host) -> bool:
         """Bring the lab's totals up to date with the host, and say whether it has a slot free."""
-        lab, ready = host.lab, host.takes_more
+        lab, ready = host.lab, host.state is HostState.READY and not host.drained
+        host.takes_more, host.unbooked = ready, left_of(host.room, host.bookings.values())
         slots = host.offer.slots if ready and host.offer else 0
         free = host.unbooked.slots if ready else 0
         lab.slots += slots - host.counted[0]
@@ -363,11 +371,23 @@ class Fleet:
         lab.free_cores += free_cores - host.counted[5]
         host.counted = (slots, free, memory, free_memory, cores, free_cores)
         self._count_platform(host)
-        if free:
-            lab.free[host] = None
+        self._list_room(host, is_free=free > 0)
+        return free > 0
+
+    def _list_room(self, host: Host, *, is_free: bool) -> None:
+        lab, offer, cores = host.lab, host.offer, Cores()
+        if offer:
+            machine = offer.machine_cores or offer.total.cores * (offer.slots > 1)
+            cores = Cores(offer.total.cores, machine, host.unbooked.free.cores)
+        if host in lab.free and not (is_free and cores == host.cores):
+            del lab.free_by_cores[host.cores][host]
+            if not lab.free_by_cores[host.cores]:
+                del lab.free_by_cores[host.cores]
+        host.cores, host.spare_cores = cores, cores.spare()
+        if is_free:
+            lab.free[host] = lab.free_by_cores.setdefault(cores, {})[host] = None
         else:
             lab.free.pop(host, None)
-        return free > 0
 
     def _count_platform(self, host: Host) -> None:
         is_usable = not (host.drained or host.is_revoked)

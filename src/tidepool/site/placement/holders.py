@@ -227,7 +227,7 @@ class HolderPlacement:
         worn += tuning.failure_loss_seconds * (host.written > self._state.fleet.writes.most_daily)
         worn += self._overused(job, host.copies.weight * DAY / self._state.fleet.writes.most_daily)
         worn += self._overused(job, host.written / self._state.fleet.writes.most_daily)
-        crowded = tuning.last_core_loss_seconds * tuning.cpu_share(host.spare_cores())
+        crowded = tuning.last_core_loss_seconds * tuning.cpu_share(host.spare_cores)
         return (
             tuning.restore_chance * (wait + worn + crowded)
             + throttled(self._state, job, host)
