@@ -6,12 +6,14 @@ import msgspec
 import pytest
 from aiohttp import web
 
+from tidepool.broker.tasks import until
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.fleet import HostInfo, Offer, Room
 from tidepool.model.host_messages import Ask, Beat, TurnAway
 from tidepool.model.site_messages import Assign
 from tidepool.model.spec import Resources
 from tidepool.net.channel import SMALL_FRAME_BYTES, WIRE_HEADER, accept, connect
+from tidepool.net.frames import STEPS_A_TURN, Inlet, binary_frame
 from tidepool.net.http import client_session, require_member, serve
 from tidepool.net.identity import Identity, Role, tls_name
 from tidepool.net.tls import Credentials, client_context, server_context, visitor_context
@@ -208,3 +210,90 @@ async def test_a_ping_that_cannot_be_answered_only_ends_the_channel(members, mon
         async with session.ws_connect(f"https://{address}/", **options) as socket:
             await socket.ping()
             assert (await asyncio.wait_for(ended.get(), 20)).reason == "the connection was lost"
+
+
+@pytest.mark.parametrize("size", [0, 100, 126, 16_000, 70_000, 3_000_000])
+async def test_frames_of_any_size_are_delivered_in_order_and_before_the_end(members, size):
+    """Small ones go the short way, unmasked, and large ones through aiohttp, masked."""
+    sent, taken = [TurnAway("x" * size), Ask("1"), TurnAway("y" * size)], []
+
+    async with members.serving(lambda channel: channel.deliver(taken.append)) as (address, ended):
+        async with members.session() as session, dial(session, address) as channel:
+            for message in sent:
+                channel.send(message)
+                await asyncio.sleep(0)
+            channel.close("done")
+        assert "done" in (await ended.get()).reason
+    assert taken == sent
+
+
+@pytest.mark.parametrize(
+    ("frame", "reason"),
+    [(b"\xc1", "malformed"), ("text", "malformed"), (bytes(SMALL_FRAME_BYTES + 1), "exceeds")],
+    ids=["not msgpack", "text", "too large"],
+)
+async def test_delivery_answers_pings_and_ends_at_a_bad_frame(members, frame, reason):
+    async with members.serving(lambda channel: channel.deliver(channel.send)) as (address, ended):
+        options = {"server_hostname": tls_name(Role.SITE), "headers": {WIRE_HEADER: "1"}, "autoping": False}
+        async with (
+            members.session() as session,
+            session.ws_connect(f"https://{address}/", **options) as socket,
+        ):
+            await socket.ping(b"there?")
+            assert (await socket.receive()).data == b"there?"
+            await socket.send_bytes(good := msgspec.msgpack.encode([Ask("7")]))
+            assert await socket.receive_bytes() == good
+            sending = socket.send_str(frame) if isinstance(frame, str) else socket.send_bytes(frame)
+            await asyncio.gather(sending, socket.receive(), return_exceptions=True)
+        assert reason in (await ended.get()).reason
+
+
+class Wire(asyncio.Transport):
+    """Stands for the transport, and for aiohttp's protocol behind the inlet."""
+
+    is_reading, is_lost = True, False
+
+    def get_protocol(self):
+        return self
+
+    def set_protocol(self, protocol):
+        pass
+
+    def is_closing(self):
+        return False
+
+    def pause_reading(self):
+        self.is_reading = False
+
+    def resume_reading(self):
+        self.is_reading = True
+
+    def connection_lost(self, error):
+        self.is_lost = True
+
+
+def feed(inlet, data):
+    inlet.get_buffer(-1)[: len(data)] = data
+    inlet.buffer_updated(len(data))
+
+
+async def test_a_frame_may_be_cut_anywhere():
+    taken, payloads = [], [b"a", bytes(range(200)), b""]
+    inlet = Inlet(Wire(), 1000, lambda frame: [bytes(frame)], taken.append)
+    for byte in b"".join(binary_frame(each, is_dialler=True) for each in payloads):
+        feed(inlet, bytes([byte]))
+    assert taken == payloads
+
+
+async def test_a_flood_is_taken_in_turns_and_a_held_connection_ends_after_its_messages():
+    taken, wire = [], Wire()
+    inlet = Inlet(wire, 1000, list, taken.append)
+    feed(inlet, binary_frame(bytes(range(200)), is_dialler=False))
+    assert 0 < len(taken) <= STEPS_A_TURN and not wire.is_reading
+    await until(lambda: wire.is_reading)
+    inlet.hold()
+    feed(inlet, binary_frame(bytes([200]), is_dialler=False))
+    inlet.connection_lost(None)
+    assert (len(taken), wire.is_reading, wire.is_lost) == (200, False, False)
+    inlet.go_on()
+    assert (taken, wire.is_lost) == (list(range(201)), True)

@@ -23,6 +23,7 @@ from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.formats import Format
 from tidepool.model.ids import Address
 from tidepool.net.dialling import outlast_cuts
+from tidepool.net.frames import Inlet, binary_frame
 from tidepool.net.http import CONNECT_SECONDS
 from tidepool.net.identity import Identity, identity_in
 
@@ -32,11 +33,12 @@ ANY_FRAME_BYTES = 0  # from a broker: an `Assign` holds the whole directory, and
 WIRE_HEADER = "Tidepool-Wire"
 
 _BATCH_BYTES = 256 << 10  # small enough to decode without holding up the reader's loop
-_NEVER_WAITS_BYTES = 4096  # far below where a transport pauses, so a heartbeat is spared a timer
+_NEVER_WAITS_BYTES = 16 << 10  # far below where a transport pauses, so it needs no task and no timer
 _WRITE_SECONDS = 60.0
 _CLOSE_SECONDS = 1.0
 _CLOSE_REASON_BYTES = 120  # a websocket's close frame holds no more
 _OUR_VERSION = {WIRE_HEADER: str(Format.WIRE.version)}
+_encode = msgspec.msgpack.Encoder().encode
 
 In = TypeVar("In")
 Out = TypeVar("Out")
@@ -72,6 +74,7 @@ class Channel(Generic[In, Out]):
         socket: web.WebSocketResponse | aiohttp.ClientWebSocketResponse,
         transport: asyncio.Transport,
         receives: object,
+        max_frame_bytes: int,
         max_queued_bytes: int,
     ) -> None:
         peer = identity_in(transport.get_extra_info("peercert"))
@@ -85,6 +88,10 @@ class Channel(Generic[In, Out]):
         self._socket = socket
         self._transport = transport
         self._decoder = _decoder(receives)
+        self._is_dialler = isinstance(socket, aiohttp.ClientWebSocketResponse)
+        self._soon = asyncio.get_running_loop().call_soon
+        self._inlet: Inlet[In] | None = None
+        self._max_frame_bytes = max_frame_bytes
         self._max_queued_bytes = max_queued_bytes
         self._queue: deque[bytes] = deque()
         self._queued_bytes = 0
@@ -110,13 +117,16 @@ class Channel(Generic[In, Out]):
 
     def send(self, message: Out) -> None:
         """Never blocks or raises. What is sent in one turn of the loop leaves together, in order."""
-        if self.closed:
+        if self.reason:
             return
-        encoded = msgspec.msgpack.encode(message)
-        self._largest = max(len(encoded), self._largest if self._queue else 0)
+        size = len(encoded := _encode(message))
+        if not self._queue:
+            self._largest = size
+            self._soon(self._flush)
+        elif size > self._largest:
+            self._largest = size
         self._queue.append(encoded)
-        self._queued_bytes += len(encoded)
-        self._wake_writer.set()
+        self._queued_bytes += size
         if self._queued_bytes - self._largest > self._max_queued_bytes:
             self.abort("the peer is not reading")
 
@@ -130,6 +140,31 @@ class Channel(Generic[In, Out]):
         self._queue.clear()
         self.close(reason)
         self._transport.abort()
+        self.go_on()
+
+    async def deliver(self, take: Callable[[In], None]) -> None:
+        """In place of iterating, and cheaper: until the end, `take` is called straight from the socket.
+
+        Await it first thing after `accept`. `take` must not raise.
+        """
+
+        def take_if_open(message: In) -> None:
+            if not self.reason:
+                take(message)
+
+        if not self._transport.is_closing():
+            self._inlet = Inlet(self._transport, self._max_frame_bytes, self._decode, take_if_open)
+        async for _ in self:
+            self.close("malformed message: it came in fragments")
+
+    def hold(self) -> None:
+        """Nothing more is delivered until `go_on`."""
+        if self._inlet:
+            self._inlet.hold()
+
+    def go_on(self) -> None:
+        if self._inlet:
+            self._inlet.go_on()
 
     async def __aiter__(self) -> AsyncIterator[In]:
         while batch := await self.receive_batch():
@@ -147,13 +182,8 @@ class Channel(Generic[In, Out]):
                 self.abort("the connection was lost")
                 break
             if frame.type is aiohttp.WSMsgType.BINARY:
-                try:
-                    batch: list[In] = self._decoder.decode(frame.data)
-                except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
-                    self.close(f"malformed message: {error}")
-                else:
-                    if batch and not self.closed:
-                        return batch
+                if batch := self._decode(frame.data):
+                    return batch
             elif frame.type is aiohttp.WSMsgType.TEXT:
                 self.close("malformed message: text in place of msgpack")
             elif frame.type is aiohttp.WSMsgType.CLOSE:
@@ -164,14 +194,31 @@ class Channel(Generic[In, Out]):
                 self.abort("the connection was lost")
         return []
 
+    def _decode(self, frame: bytes | bytearray) -> list[In]:
+        try:
+            return [] if self.reason else self._decoder.decode(frame)
+        except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+            self.close(f"malformed message: {error}")
+            return []
+
+    def _flush(self) -> None:
+        transport = self._transport
+        if (
+            self._queue
+            and not transport.is_closing()
+            and self._queued_bytes + transport.get_write_buffer_size() < _NEVER_WAITS_BYTES
+        ):
+            transport.write(binary_frame(self._next_frame(), is_dialler=self._is_dialler))
+        else:
+            self._wake_writer.set()
+
     async def _write(self) -> None:
+        """What may have to wait for the peer."""
         try:
             while self._queue or not self.closed:
                 if not self._queue:
                     self._wake_writer.clear()
                     await self._wake_writer.wait()
-                elif self._queued_bytes + self._transport.get_write_buffer_size() < _NEVER_WAITS_BYTES:
-                    await self._socket.send_bytes(self._next_frame())
                 else:
                     async with asyncio.timeout(self._write_seconds):
                         await self._socket.send_bytes(self._next_frame())
@@ -184,13 +231,12 @@ class Channel(Generic[In, Out]):
             self.abort("the connection was lost")
 
     def _next_frame(self) -> bytes:
-        batch = [self._queue.popleft()]
-        size = len(batch[0])
-        while self._queue and size + len(self._queue[0]) <= _BATCH_BYTES:
-            batch.append(self._queue.popleft())
-            size += len(batch[-1])
+        queue, size, batch = self._queue, 0, list[msgspec.Raw]()
+        while queue and (not batch or size + len(queue[0]) <= _BATCH_BYTES):
+            size += len(queue[0])
+            batch.append(msgspec.Raw(queue.popleft()))
         self._queued_bytes -= size
-        return msgspec.msgpack.encode([msgspec.Raw(message) for message in batch])
+        return _encode(batch)
 
     @asynccontextmanager
     async def _open(self) -> AsyncIterator[None]:
@@ -222,7 +268,7 @@ async def accept(
     try:
         if transport is None:
             raise ConnectionError("the peer has gone")
-        channel: Channel[Any, Any] = Channel(socket, transport, receives, max_queued_bytes)
+        channel: Channel[Any, Any] = Channel(socket, transport, receives, max_frame_bytes, max_queued_bytes)
         await socket.prepare(request)
     except ConnectionError as error:
         raise web.HTTPForbidden(text=str(error)) from None
@@ -260,7 +306,9 @@ async def connect(
         if connection is None or connection.transport is None:
             raise ConnectionError("the connection was lost")
         outlast_cuts(connection.transport.get_extra_info("socket"))
-        channel: Channel[Any, Any] = Channel(socket, connection.transport, receives, max_queued_bytes)
+        channel: Channel[Any, Any] = Channel(
+            socket, connection.transport, receives, max_frame_bytes, max_queued_bytes
+        )
     except aiohttp.WSServerHandshakeError as error:
         if error.headers and WIRE_HEADER in error.headers:
             Format.WIRE.require(error.headers[WIRE_HEADER])

@@ -194,55 +194,56 @@ class Controller:
         return channel.response
 
     async def _listen_to_host(self, channel: Channel[FromHost, ToHost], hello_seconds: float | None) -> None:
-        peer, loop = channel.peer, asyncio.get_running_loop()
-        greeted, reports = False, 0
+        core, greeted, waiting, renew_at = self._core, False, 0, 0.0
+
+        def read(report: FromHost, now: float) -> None:
+            nonlocal waiting
+            core.from_host(channel, report, now)
+            if (waiting := waiting - 1) == 0:
+                channel.go_on()
+
+        def take(message: FromHost) -> None:
+            nonlocal greeted, waiting, renew_at
+            now = time.monotonic()
+            try:
+                if not greeted:
+                    greeted = self._take_hello(channel, message)
+                elif isinstance(message, Beat):  # answered with others, at the next drain
+                    core.from_host(channel, message, now)
+                else:
+                    self._defer(partial(read, message))
+                    if (waiting := waiting + 1) >= REPORTS_AHEAD:
+                        channel.hold()
+            except Exception as bug:  # the loop would only log it, and leave the core half changed
+                self._bug = bug
+                channel.abort()
+            if now > renew_at and not deadline.expired():
+                renew_at = now + ABANDON_SECONDS / 2
+                deadline.reschedule(asyncio.get_running_loop().time() + ABANDON_SECONDS)
+
         async with asyncio.timeout(hello_seconds) as deadline:
-            renew_at = 0.0
-            while batch := await channel.receive_batch():
-                for count, message in enumerate(batch, 1):
-                    if greeted and isinstance(message, Beat):  # answered with others, at the next drain
-                        self._core.from_host(channel, message, time.monotonic())
-                    elif greeted:
-                        self._defer(partial(self._core.from_host, channel, message))
-                        reports += 1
-                    elif isinstance(message, Hello) and is_too_old(message.offer.version):
-                        log.warning("%s", refusal := too_old(peer.name))
-                        channel.send(TurnAway(refusal, needs_person=True))
-                        channel.close(refusal)
-                        return
-                    elif isinstance(message, Hello) and 0 < message.port < 1 << 16:
-                        greeted = True
-                        self._take_suggestion(message.brokers)
-                        address = _address_of(message, channel.peer_ip)
-                        self._core.host_connected(
-                            channel,
-                            peer.name,
-                            peer.campus,
-                            address,
-                            message,
-                            time.monotonic(),
-                            peer.lab,
-                            peer.enrolment,
-                        )
-                        self._stirred.set()
-                    else:
-                        channel.close("the first message must be a hello with a port")
-                        return
-                    if reports == REPORTS_AHEAD or count % REPORTS_AHEAD == 0:
-                        reports = 0
-                        await self._catch_up()
-                if loop.time() > renew_at:
-                    renew_at = loop.time() + ABANDON_SECONDS / 2
-                    deadline.reschedule(loop.time() + ABANDON_SECONDS)
+            await channel.deliver(take)
+
+    def _take_hello(self, channel: Channel[FromHost, ToHost], hello: FromHost) -> bool:
+        peer = channel.peer
+        if isinstance(hello, Hello) and is_too_old(hello.offer.version):
+            log.warning("%s", refusal := too_old(peer.name))
+            channel.send(TurnAway(refusal, needs_person=True))
+            channel.close(refusal)
+        elif isinstance(hello, Hello) and 0 < hello.port < 1 << 16:
+            self._take_suggestion(hello.brokers)
+            address, now = _address_of(hello, channel.peer_ip), time.monotonic()
+            self._core.host_connected(
+                channel, peer.name, peer.campus, address, hello, now, peer.lab, peer.enrolment
+            )
+            self._stirred.set()
+        else:
+            channel.close("the first message must be a hello with a port")
+        return not channel.closed
 
     def _defer(self, event: Callable[[float], object]) -> None:
         self._backlog.append(event)
         self._stirred.set()
-
-    async def _catch_up(self) -> None:
-        reached = asyncio.Event()
-        self._defer(lambda _: reached.set())
-        await reached.wait()
 
     async def _probe(self, probe: Probe) -> None:
         assert isinstance(probe.connection, Channel)
