@@ -237,3 +237,18 @@ async def test_a_silent_controller_that_names_an_unknown_successor_is_heeded(ser
         await hears(await successor.calls.get(), Hello)
         for task in refusing:
             task.cancel()
+
+
+async def test_in_a_large_campus_beats_ride_with_reports_and_orders_stand_for_answers(served, monkeypatch):
+    link, host, channel, home, _ = served
+    monkeypatch.setattr(pulse, "BUSY_BEAT_SECONDS", 600)
+    monkeypatch.setattr(pulse, "RIDE_SECONDS", 0)
+    channel.send(Welcome(1, (home.address,), (), sparing=True))
+    await hears(channel, Beat)
+    for _ in range(3):
+        channel.send(Ask("7"))
+        await host.orders.get()
+        link.send(VITALS)
+        assert [await channel.heard.get() for _ in range(2)] == [VITALS, Beat(600, wants_answer=False)]
+    link.send(VITALS)
+    assert [await channel.heard.get() for _ in range(2)] == [VITALS, Beat(600, wants_answer=True)]

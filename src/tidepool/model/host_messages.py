@@ -1,6 +1,7 @@
 """What a host and its site controller say to each other, over one websocket. See docs/protocol.md.
 
 Reports and orders describe states, not steps, so any of them may be repeated or arrive late.
+The commonest omit their defaults, which are therefore part of the protocol.
 """
 
 from enum import StrEnum
@@ -71,7 +72,7 @@ class Ahead(Struct, frozen=True, array_like=True):
         return msgpack.decode(self.encoded, type=JobRecord)
 
 
-class InstanceReport(Struct, frozen=True):
+class InstanceReport(Struct, frozen=True, omit_defaults=True):
     ticket: Ticket
     phase: Phase
     origin: Checkpoint | None  # what it was prepared from; None for the inputs
@@ -106,7 +107,7 @@ class Parked(Struct, frozen=True):
     proposal: Proposal | None = None  # once the agent's next run knows that the vault has its output
 
 
-class Holding(Message, frozen=True):
+class Holding(Message, frozen=True, omit_defaults=True):
     """Everything that a host has of one job. Listing a copy vouches that it is whole, verified and synced.
 
     It is sent whenever it changes, except when the only change is that outlived copies were deleted.
@@ -132,7 +133,7 @@ class Holding(Message, frozen=True):
     row: Row | None = None  # of its sweep's table, as its instance here has read it
 
 
-class Vitals(Message, frozen=True):
+class Vitals(Message, frozen=True, omit_defaults=True):
     """Sent when a slot is taken or freed, lending changes, or a figure has moved by a twentieth."""
 
     sequence: int
@@ -252,7 +253,7 @@ class TurnAway(Message, frozen=True):
     revoked: bool = False  # the ledger's word, so the host stops its instances
 
 
-class News(Message, frozen=True):
+class News(Message, frozen=True, omit_defaults=True):
     """The ledger's word on a job. Only this starts, promotes or stops an instance, or deletes a copy."""
 
     job: JobId
@@ -334,7 +335,7 @@ class Discard(Message, frozen=True):
     ticket: Ticket
 
 
-class Due(Message, frozen=True):
+class Due(Message, frozen=True, omit_defaults=True):
     """A checkpoint is wanted `after` seconds from now. A later order for the same number replaces it."""
 
     job: JobId
@@ -348,7 +349,7 @@ class Due(Message, frozen=True):
     builds_on: Checkpoint | None = None
 
 
-class Transfer(Message, frozen=True):
+class Transfer(Message, frozen=True, omit_defaults=True):
     """Sent to both ends, as an order and a permission. A repeat may change the rate."""
 
     job: JobId

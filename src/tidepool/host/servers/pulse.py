@@ -3,6 +3,7 @@
 import asyncio
 import time
 from collections.abc import Callable
+from math import inf
 
 from tidepool.model.host_messages import (
     BUSY_BEAT_SECONDS,
@@ -17,6 +18,7 @@ from tidepool.net.channel import Channel
 WELCOME_SECONDS = 10.0
 OWN_PAUSE_SECONDS = 0.25  # a timer that is this late shows that the silence was ours
 ASK_EVERY_WITH_DEPUTY = 4  # beats: answers are much of a controller's work, and the deputy calls if it dies
+RIDE_SECONDS = 0.25  # after a beat, from when the next may go early, in the frame of a report
 
 
 class Pulse:
@@ -39,12 +41,14 @@ class Pulse:
         self._next_beat: asyncio.TimerHandle | None = None
         self._deadline: asyncio.TimerHandle | None = None
         self._idling = False
-        self._unasked = ASK_EVERY_WITH_DEPUTY  # beats since one asked for an answer
+        self._rides_from = inf
+        self._unasked = 0  # beats since one asked for an answer, or the controller spoke
         self.sparing = False  # ask every second time, and so notice a silent controller a second later
         self._expect(WELCOME_SECONDS)
 
     def start(self) -> None:
         self.heard()
+        self._unasked = ASK_EVERY_WITH_DEPUTY
         self._beat()
 
     def _beat(self) -> None:
@@ -55,16 +59,20 @@ class Pulse:
         every = ASK_EVERY_WITH_DEPUTY if self._has_deputy() else 2 if self.sparing else 1
         asks = self._idling or self._unasked + 1 >= every
         self._unasked = 0 if asks else self._unasked + 1
+        self._rides_from = time.monotonic() + RIDE_SECONDS if every > 1 and not self._idling else inf
         self._channel.send(Beat(interval, asks))
         self._next_beat = self._loop.call_later(interval, self._beat)
         if asks and self._deadline is None:
             self._expect(SILENCE_SECONDS)
 
     def keep_up(self) -> None:
-        if self._idling and self._is_busy() and not self.is_silent:
+        """After each report. A frame costs a large campus's controller ten times what a beat in it does."""
+        if not self.is_silent and ((self._idling and self._is_busy()) or time.monotonic() > self._rides_from):
             self._beat()
 
     def heard(self) -> None:
+        """An order is as good as an answer."""
+        self._unasked = 0
         if self._deadline:
             self._deadline.cancel()
             self._deadline = None
