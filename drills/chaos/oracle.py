@@ -28,7 +28,7 @@ from tidepool.model.job import FINAL_STATES, Cause, Checkpoint, JobRecord, JobSt
 from tidepool.model.line import LENT_EPOCHS, as_if_saved, left_out
 from tidepool.model.platforms import Platform
 from tidepool.model.reasons import Reason
-from tidepool.model.site_messages import Assign, Directory, JobNews, ToCampus
+from tidepool.model.site_messages import Assign, Change, Directory, JobNews, Note, ToCampus
 from tidepool.model.spec import Origin
 from tidepool.policy.links import Plans
 from tidepool.site.controller import CLONE
@@ -62,6 +62,7 @@ class Oracle:
         self._on: defaultdict[Hardware, list[Run]] = defaultdict(list)
         self._labels: dict[JobId, set[str]] = {}
         self._changed_at: dict[JobId, float] = {}
+        self._remarks: dict[tuple[JobId, int], tuple[str, float]] = {}  # by version: the code, and since when
         self._state_since: defaultdict[JobId, float] = defaultdict(float)
         self._captures: dict[Key, tuple[Run, State]] = {}
         self._damaged: set[tuple[str, Key]] = set()
@@ -158,6 +159,11 @@ class Oracle:
         if isinstance(item, News) and item.is_surplus and item.record and item.record.checkpoint:
             self._check_surplus(machines[receiver].desktop, item.record, item.record.checkpoint)
             self._surplus.add((receiver, (item.job, item.record.checkpoint)))
+        if isinstance(item, Change) and isinstance(note := item.action, Note) and note.is_remark:
+            self._remarks[item.job, item.version] = note.code, self._world.clock.now - note.age
+        for record in [each.record for each in item.jobs] if isinstance(item, Assign) else ():
+            if self._remarks.get((record.id, record.version), ("",))[0] != record.reason_code:
+                self._remarks.pop((record.id, record.version), None)  # that leader has not heard it
         for news in item.each_job() if isinstance(item, Assign) else [item]:
             if isinstance(news, JobNews) and news.spec:
                 self._labels[news.record.id] = set(news.spec.labels)
@@ -178,7 +184,7 @@ class Oracle:
 
     def shown(self, record: JobRecord) -> None:
         known = self.records.get(record.id)
-        durable = known is not None and (record == known or record.version < known.version)
+        durable = known is not None and (_differs_by_remarks(record, known) or record.version < known.version)
         self._require(
             durable, "rule 9", f"a host was shown a record of {record.id} that is not in the ledger"
         )
@@ -398,7 +404,8 @@ class Oracle:
             copies = {"holders": new.holders, "former_holders": new.former_holders, "export": new.export}
             is_same = old.export is not None and replace(old, version=new.version, **copies) == new
             require(is_same, "rule 1", f"{job} changed after its end")
-        require(new.version > old.version, "rule 1", f"the version of {job} did not rise")
+        is_new = new.version > old.version or _differs_by_remarks(old, new)
+        require(is_new, "rule 1", f"the version of {job} did not rise")
         if new.state in FINAL_STATES or new.state is JobState.HELD:
             require(not (new.runner or new.trial), "rule 1", f"{job} is {new.state} with an open epoch")
         if new.output != old.output:
@@ -596,10 +603,9 @@ class Oracle:
         now = self._world.clock.now
         for other in self.records.values() if now > self.faults_stopped_at + SHUNNED_SECONDS else ():
             notice = 5.0 if other.campus == host.campus else self._seconds_to_cross(other, host)
-            waits = (
-                other.reason_code == Reason.RESTORE_WAITS_FOR_SLOT
-                and now > self._changed_at[other.id] + notice
-            )
+            unremarked = other.reason_code, self._changed_at[other.id]
+            code, since = self._remarks.get((other.id, other.version), unremarked)
+            waits = code == Reason.RESTORE_WAITS_FOR_SLOT and now > since + notice
             fits = waits and other.needs.within(new.needs) and self._labels[other.id] <= set(host.labels)
             fits = fits and self.can_start(other, host) and not self._is_too_old(host, other.id)
             # A new job that resumes another's snapshot is a restore too, and no other such goes before it.
@@ -696,3 +702,16 @@ def _drafts(record: JobRecord) -> dict[Placement, Checkpoint]:
     require(record.runner or not record.draft, "P3", f"{record.id} has a stale instance's draft")
     named = [(record.runner, record.draft), *((each.placement, each.draft) for each in record.trials)]
     return {placement: draft for placement, draft in named if placement and draft}
+
+
+def _differs_by_remarks(one: JobRecord, other: JobRecord) -> bool:
+    """If at all. Those say only how an active job stands, and keep its version."""
+
+    def bare(record: JobRecord) -> JobRecord:
+        if record.state is JobState.HELD or record.state in FINAL_STATES:
+            return record
+        trials = tuple(replace(each, lost_at=None) for each in record.trials)
+        unsaid = {"reason": "", "reason_code": "", "lost_at": None, "is_cut_off": False}
+        return replace(record, state=JobState.RUNNING, trials=trials, **unsaid)
+
+    return bare(one) == bare(other)

@@ -300,6 +300,8 @@ def a_waiting_restore_is_passed_over(patch):
     """The ledger says that it waits for a slot, but its controller is told to forget it."""
 
     def tamper(item, records):
+        if isinstance(item, Change) and getattr(item.action, "code", "") == Reason.RESTORE_WAITS_FOR_SLOT:
+            return [replace(item, action=replace(item.action, is_remark=False))]  # so that it is answered
         if isinstance(item, JobNews) and item.record.reason_code == Reason.RESTORE_WAITS_FOR_SLOT:
             return [replace(item, record=replace(item.record, campus="elsewhere"))]
         if isinstance(item, News) and item.record and item.record.campus == "elsewhere":

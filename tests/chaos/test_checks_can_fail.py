@@ -92,6 +92,16 @@ def a_runner_with_much_unsaved_work_is_paused():
     pool.finish(job)
 
 
+def a_job_ends_on_trial_beside_a_paused_runner():
+    pool = Pool()
+    job = pool.saved_job(checkpoint_every=1000.0)
+    pool.run(300)
+    pool.until(lambda: pool.status(job).at_risk_seconds > 20)
+    pool.runner(job).pause()
+    pool.until(lambda: len(pool.starts(job)) > 1)
+    pool.finish(job)
+
+
 def a_job_is_killed_and_its_next_host_reclaimed():
     pool = Pool()
     job = pool.saved_job()
@@ -193,7 +203,7 @@ CAUGHT = {
     mutants.shared_blocks_are_never_read_again: (holders_rot_and_later_the_runner_dies, "rule 4"),
     mutants.copies_go_with_their_runner: (a_runner_with_much_unsaved_work_is_paused, "rule 5"),
     mutants.copies_go_when_their_job_is_cancelled: (a_job_is_cancelled, "rule 5"),
-    mutants.a_trial_takes_itself_for_the_runner: (a_runner_with_much_unsaved_work_is_paused, "rule 6"),
+    mutants.a_trial_takes_itself_for_the_runner: (a_job_ends_on_trial_beside_a_paused_runner, "rule 6"),
     mutants.a_killed_command_is_started_again: (a_job_is_killed_and_its_next_host_reclaimed, "rule 7"),
     mutants.copies_out_of_reach_are_given_up: (a_runner_and_its_holders_are_away, "rule 8"),
     mutants.the_broker_speaks_before_it_stores: (the_servers_are_silent, "rule 9"),

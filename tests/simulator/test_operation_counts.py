@@ -10,8 +10,8 @@ from drills.bench.operations import Counts, count, record_events
 MOST = {
     "start": Counts(reports=3, orders=3, looks=6, writes=2),
     "save": Counts(reports=4, orders=8, looks=8, writes=1),
-    "restore": Counts(reports=4, orders=6, looks=10, writes=3),
-    "reboot": Counts(reports=12, orders=22, looks=26, writes=6),
+    "restore": Counts(reports=4, orders=6, looks=9, writes=2),
+    "reboot": Counts(reports=12, orders=22, looks=23, writes=4),
 }
 
 

@@ -200,12 +200,12 @@ def test_a_save_that_waits_for_its_output_names_the_link():
     pool.run(2)
     agent.tell(events.Uploading(job, ticket, 200 * MIB))
     pool.run(5)
-    assert pool.oracle.records[job].reason == ""
+    assert pool.status(job).reason == ""
     pool.run(15)
-    assert f"the link of {pool.runner(job).desktop.lab} is at its budget" in pool.oracle.records[job].reason
+    assert f"the link of {pool.runner(job).desktop.lab} is at its budget" in pool.status(job).reason
     agent.tell(events.Uploading(job, ticket, 0))
     pool.run(1)
-    assert pool.oracle.records[job].reason == ""
+    assert pool.status(job).reason == ""
 
 
 def test_saves_that_fill_an_uplink_make_way_for_results():

@@ -357,7 +357,7 @@ class SaveRequest(Struct, frozen=True, omit_defaults=True):
 class JobRecord(Struct, frozen=True, omit_defaults=True):
     id: JobId
     user: UserName
-    version: int  # rises with every change, which makes each change a compare-and-set
+    version: int  # rises with every change but a remark, which makes each change a compare-and-set
     state: JobState
     needs: Resources  # the spec's, unless it has grown, or was edited or released with more
     time_limit: float | None = None  # likewise

@@ -95,6 +95,8 @@ class Note(Message, frozen=True):
     code: str = ""
     lost_seconds: float | None = None  # since the runner was last heard, if it is lost
     is_cut_off: bool = False  # see `JobRecord`
+    is_remark: bool = False  # it gets no answer and leaves the version alone, so no change waits for it
+    age: float = 0.0  # seconds for which it was held back
 
 
 class End(Message, frozen=True):
@@ -151,7 +153,8 @@ Action: TypeAlias = (
 class Change(Message, frozen=True):
     """Applied only to that version of the record. Answered with a `JobNews` that has `answers` set.
 
-    One for a removed job needs no answer: only a settled job is removed, and its campus was sent that record.
+    A remark is not answered. Nor is a change to a removed job: only a settled job is removed, and its campus
+    was sent that record.
     """
 
     job: JobId
@@ -248,6 +251,7 @@ class Assign(Message, frozen=True):
     key: str = ""  # with which the campus's controllers seal a line. A leader of 0.5.1 knows no lines.
     # If so, a job that has no spec has that of the one before it. An array's specs would be most of this.
     shares_specs: bool = False
+    takes_remarks: bool = False  # see `Note`. A leader of 0.6.0 would give each a version.
 
     def each_job(self) -> Iterator["JobNews"]:
         spec = None
@@ -261,7 +265,7 @@ class Plans(Message, frozen=True):
 
 
 class JobNews(Message, frozen=True):
-    """Sent on every change. A record that is settled or names another campus is the last of that job."""
+    """Sent for each version. A record that is settled or names another campus is the last of that job."""
 
     record: JobRecord
     spec: JobSpec | None = None  # given when the campus first hears of the job

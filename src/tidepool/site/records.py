@@ -13,7 +13,7 @@ from tidepool.model.reasons import NO_HOLDERS
 from tidepool.model.site_messages import JobNews
 from tidepool.site import ahead
 from tidepool.site.fleet import Host, is_empty
-from tidepool.site.job import Below, Job, as_seen_from_the_top
+from tidepool.site.job import Below, Job
 from tidepool.site.membership import Membership
 from tidepool.site.reconcile.reconciler import Reconciler
 from tidepool.site.services.admission import Admission
@@ -49,8 +49,11 @@ class Records:
         ours = {news.record.id for news in everything}
         for job in [job for job in state.jobs.values() if job.id not in ours]:
             self._forget(job)
+        state.remarks.clear()
         for news in everything:
             self.take(news)
+            if (known := state.jobs.get(news.record.id)) and known.ledger.version == news.record.version:
+                known.follow(known.recorded, news.record)  # this leader may lack remarks, or have another's
         for job in state.jobs.values():
             job.changing = False
             if job.recorded is not job.ledger:  # which a leader of 0.5.1 would not take in
@@ -95,6 +98,7 @@ class Records:
         if record.version > job.record.version:
             line = record if job.recorded is job.ledger else _furthest(record, job.recorded)
             before, job.ledger, job.changing = job.ledger, record, False
+            state.remarks.pop(job, None)
             self._update(job, line, before)
             for host in list(state.present.get(job.id, ())) if before.trial and not record.trial else ():
                 self._take_line(job, host.holdings[job.id])  # it may have been behind that trial
@@ -190,9 +194,9 @@ class Records:
 
     def _update(self, job: Job, recorded: JobRecord, earlier: JobRecord | None = None) -> None:
         """`earlier` is what the ledger had, if that is what has changed."""
-        state, old, record, before = self._state, job.record, as_seen_from_the_top(recorded), job.recorded
-        job.record, job.recorded = record, recorded
-        run, now = job.run, state.clock.now
+        state, old, before = self._state, job.record, job.recorded
+        job.follow(recorded, job.ledger if earlier else job.noted)
+        record, run, now = job.record, job.run, state.clock.now
         if record.checkpoint != old.checkpoint:
             # A trial has done nothing since its origin's safe point but what it has since its start.
             started_at = (run.started_at or now) if before.trial else -inf

@@ -5,9 +5,13 @@ from collections.abc import Iterable, Iterator
 from math import inf
 from random import Random
 
+from msgspec.structs import replace
+
 from tidepool.model.host_messages import Abort, JobOrder, JobReport
 from tidepool.model.ids import CampusName, HostName, JobId
-from tidepool.model.job import Checkpoint, JobState, Stamp
+from tidepool.model.job import Checkpoint, JobRecord, JobState, Stamp
+from tidepool.model.notes import can_be_said, with_note
+from tidepool.model.reasons import NO_HOLDERS
 from tidepool.model.site_messages import Action, Book, CampusRequest, Change, Heard, Invite, Note, Tell
 from tidepool.model.spec import Resources
 from tidepool.policy.bandwidth import LinkScheduler
@@ -23,6 +27,7 @@ from tidepool.site.services.reach import Reach
 from tidepool.site.services.speeds import Speeds
 
 STALE_DEADLINES = 1000
+REMARK_SECONDS = 0.5  # at most, for which those of a restore wait to share its claim's write
 
 
 class CampusState:
@@ -33,6 +38,7 @@ class CampusState:
         self.leader_offset: float | None = None  # the leader's wall clock less ours, less a message's delay
         self.stamp = Stamp(0, "", "")  # of the broker's latest word
         self.line_key = ""  # see `Assign`
+        self.takes_remarks = False  # likewise
         self.is_alone = False  # it has had no broker for some time, and goes on without
         self.own_changes: list[tuple[Job, Action]] = []  # which it then makes itself
         self.fleet = Fleet(campus, Plans(()))
@@ -47,6 +53,8 @@ class CampusState:
 
         self.to_hosts: list[tuple[HostName, JobOrder]] = []
         self.to_broker: list[CampusRequest] = []
+        self.remarks: dict[Job, list[tuple[Note, float]]] = {}  # yet to be sent, with when each was made
+        self._remarks_due = inf
         self.unpublished: dict[Host, None] = {}
         self.dirty: dict[Job, None] = {}  # to be reconciled before anything is sent
         self.has_free_slot = False  # one may have come free since waiting jobs were last offered them
@@ -106,6 +114,7 @@ class CampusState:
         assert not job.changing, job.id
         if not self.is_alone:
             job.changing = True
+            self._send_remarks(job)
             self.to_broker.append(Change(job.id, job.record.version, action, job.author))
         elif needs_no_ledger(action):  # any other is decided again once there is a broker
             self.change_ahead(job, action)
@@ -116,14 +125,38 @@ class CampusState:
         self.own_changes.append((job, action))
 
     def note(self, job: Job, shown: JobState, code: str = "", reason: str = "") -> None:
-        record, is_cut_off = job.record, self.is_cut_off(job)
-        is_said = record.state is shown and record.reason == reason and (is_cut_off or not record.is_cut_off)
-        if job.changing or is_said:
+        """Nearly always as a remark, which holds up nothing."""
+        record = job.noted
+        is_said = record.state is shown and record.reason == reason
+        if job.changing or self.is_alone or (is_said and (not record.is_cut_off or self.is_cut_off(job))):
             return
         runner, lost_seconds = self.runner_of(job), None
         if runner and not runner.in_touch and shown is not JobState.RUNNING:  # as behind a cut-off
             lost_seconds = self.clock.now - runner.since
-        self.change(job, Note(shown, reason, False, code, lost_seconds, is_cut_off))
+        note = Note(shown, reason, False, code, lost_seconds, self.is_cut_off(job))
+        noted = with_note(record, note, self.clock.now + self.wall_offset)
+        if noted == record or not can_be_said(record, shown):
+            return
+        if not self.takes_remarks or _needs_a_version(job, noted):
+            self.change(job, note)
+            return
+        job.follow(job.recorded, noted)
+        self.remarks.setdefault(job, []).append((note, self.clock.now))
+        if job.run.candidate:
+            self._remarks_due = min(self._remarks_due, self.clock.now + REMARK_SECONDS)
+        else:
+            self._send_remarks(job)
+
+    def send_due_remarks(self) -> None:
+        if self.clock.now >= self._remarks_due:
+            self._remarks_due = inf
+            for job in list(self.remarks):
+                self._send_remarks(job)
+
+    def _send_remarks(self, job: Job) -> None:
+        for note, at in self.remarks.pop(job, ()):
+            remark = replace(note, is_remark=True, age=self.clock.now - at)
+            self.to_broker.append(Change(job.id, job.ledger.version, remark))
 
     def is_cut_off(self, job: Job) -> bool:
         """Whether its runner is silent with all its campus, or has never been heard by this controller."""
@@ -186,7 +219,7 @@ class CampusState:
 
     @property
     def next_deadline(self) -> float:
-        return self._deadlines[0][0] if self._deadlines else inf
+        return min(self._deadlines[0][0] if self._deadlines else inf, self._remarks_due)
 
     def pop_due(self) -> Iterator[Job]:
         while self._deadlines and self._deadlines[0][0] <= self.clock.now:
@@ -195,3 +228,10 @@ class CampusState:
             if job and job.deadline == at:
                 job.deadline = inf
                 yield job
+
+
+def _needs_a_version(job: Job, noted: JobRecord) -> bool:
+    """Its runner acts on that; or it is lost, and the answer lends this controller epochs for trials."""
+    if (noted.reason_code in NO_HOLDERS) != (job.noted.reason_code in NO_HOLDERS):
+        return True
+    return noted.state in (JobState.RESTORING, JobState.STRANDED) and not job.has_lent_epoch

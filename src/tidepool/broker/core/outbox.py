@@ -233,7 +233,8 @@ class Outbox:
             self._seal()
 
     def drain(self) -> list[Batch]:
-        if self._batch.writes or self._post or self._batch.closes or self._batch.tails:
+        batch = self._batch
+        if batch.writes or self._post or batch.closes or batch.tails or batch.changed:
             self._seal()
         batches, self._sealed = self._sealed, []
         return batches

@@ -166,6 +166,9 @@ class Candidates:
             self.abandon(job)  # what the host has fetched stays in its cache
         elif candidate.asked_at is None:
             self._fetch_then_prepare(job, candidate, holders, origin)
+        elif is_arriving and (near := self._sooner_in_another_lab(job, holders)):  # it has had to make way
+            self.abandon(job)
+            self._book(job, near, holders)
         elif is_arriving and (state.health.avoids(job, host) or not self._ship(job, candidate, holders)):
             self._pass_over(job, host)
         elif instance and instance.origin == candidate.origin and not instance.epoch:

@@ -51,7 +51,7 @@ def why_unsaved(
     if is_late and len(unreachable := state.health.unreachable(job)) > 1:  # one may have only just gone
         return _firewalled(unreachable)
     if job.save.wanted_since and job.record.reason_code == Reason.SAVE_WAITS_FOR_LINK:
-        return job.record.reason_code, job.record.reason  # each new wording would be a write to the ledger
+        return job.record.reason_code, job.record.reason  # each new wording would be a message
     if awaited:
         which = "next" if job.record.saved else "first"
         return Reason.SAVE_WAITS_FOR_LINK, f"Its {which} save waits its turn: {_limit_of(awaited, state)}."

@@ -65,7 +65,8 @@ class Running:
         if job.trial and self._trials.is_overtaken(job, job.trial, runner, instance):
             return
         asks_for_last = runner.in_touch and instance and self._saving.asks_for_last(job, runner, instance)
-        if asks_for_last or self._returns.holds_up(job, runner, instance):
+        is_kept = job.record.reason_code == Reason.CAMPUS_CUT_OFF and state.detector.may_be_searching(runner)
+        if asks_for_last or self._returns.holds_up(job, runner, instance) or is_kept:
             self._restoring.enter(job, RunPhase.GRACE)
         elif job.trial and self._trials.is_unheard(job, runner):
             self._restoring.enter(job, RunPhase.SPECULATIVE)

@@ -18,6 +18,7 @@ from tidepool.site.fleet import Fleet, Host, Lab
 # From a runner's last beat until every idle host that was cut off with it has been missed too
 ROLL_CALL_SECONDS = BUSY_BEAT_SECONDS + IDLE_BEAT_SECONDS + SILENCE_SECONDS + 2 * CHECK_SECONDS
 PATIENCE = 2.5  # times as long as a host said that it would be away
+SEARCH_SECONDS = 15.0  # a host's longest pause between tries, and the tries that a cut-off has left hanging
 MANY_DUE = 0.25  # of a campus's hosts
 
 
@@ -148,6 +149,10 @@ class FailureDetector:
         """And some of its hosts may be yet to call."""
         is_in_that_grace = self._grace_from == self._back_at and self.is_in_grace()
         return is_in_that_grace and any(lab.in_touch < len(lab.hosts) for lab in self._fleet.home_labs)
+
+    def may_be_searching(self, host: Host) -> bool:
+        """The campus is just back, and that host has yet to call on this controller."""
+        return not host.run and not self._clock.reached(self._back_at + SEARCH_SECONDS)
 
     def awaits_stragglers(self, missed_at: float) -> bool:
         """Whether hosts that were missed then, or in an outage that has just ended, may only be late."""

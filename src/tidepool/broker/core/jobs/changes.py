@@ -1,5 +1,6 @@
 """A controller's changes to a job. Every rule is checked again here, whatever the controller has checked."""
 
+from contextlib import suppress
 from itertools import takewhile
 from typing import assert_never
 
@@ -9,7 +10,7 @@ from tidepool.broker.core.accounts.storage import Storage
 from tidepool.broker.core.jobs import endings, transitions
 from tidepool.broker.core.jobs.endings import Verdict
 from tidepool.broker.core.jobs.exports import Exports
-from tidepool.broker.core.jobs.family import stored_bytes
+from tidepool.broker.core.jobs.family import Family, stored_bytes
 from tidepool.broker.core.jobs.history import Histories
 from tidepool.broker.core.jobs.outgrowing import room_to_go_on
 from tidepool.broker.core.jobs.records import Jobs, looked_after_by
@@ -44,6 +45,7 @@ from tidepool.model.job import (
     beyond,
     chain,
 )
+from tidepool.model.notes import MAX_CODE, can_be_said, with_note
 from tidepool.model.reasons import Reason
 from tidepool.model.site_messages import (
     Action,
@@ -65,7 +67,6 @@ from tidepool.model.site_messages import (
 from tidepool.model.spec import JobSpec, Resources
 
 MAX_HOLDERS = 64
-MAX_CODE = 64
 MAX_FAULTS_KEPT = 16
 UPLOADS_LOST = "its latest output or results went to a broker's disk that the pool has since lost"
 
@@ -103,6 +104,11 @@ class Changes:
             return  # if it was removed, its campus has been sent the final record
         family, old = found
         action = change.action
+        if isinstance(action, Note) and action.is_remark:
+            with suppress(RefusedError):  # a later record is on its way to the campus, which speaks again
+                _check_standing(old, campus, change)
+                self._remark(family, old, action)
+            return
         if isinstance(action, End):
             action = endings.by_the_ledger(old, action)
         try:
@@ -128,6 +134,12 @@ class Changes:
             self._histories.follow(old, new, *_account(old, new, action), ran)
         if isinstance(action, HandBack):
             self._dispatcher.handed_back(campus, family.demand(new.needs))
+
+    def _remark(self, family: Family, record: JobRecord, note: Note) -> None:
+        noted = with_note(record, note, self._clock.wall)
+        if can_be_said(record, note.state) and not is_oversized(noted):
+            self._outbox.boundary()
+            self._jobs.remark(family, record, noted)
 
     def _decide(self, record: JobRecord, spec: JobSpec, action: Action) -> JobRecord:
         if isinstance(action, Save | End) and self._rests_on_a_lost_disk(record, action):
@@ -511,34 +523,12 @@ def _names(placement: Placement | None, claim: Claim) -> bool:
 
 
 def _note(record: JobRecord, note: Note, wall: float) -> JobRecord:
-    end_is_saved = record.saved is not None and record.saved.end is not None
-    possible = {
-        JobState.QUEUED: record.saved is None,
-        JobState.RUNNING: record.runner is not None,
-        JobState.RESTORING: True,
-        JobState.STRANDED: True,
-        JobState.FINISHING: record.runner is not None or end_is_saved,
-    }
-    if not possible.get(note.state):
+    if not can_be_said(record, note.state):
         raise RefusedError(f"the job cannot be said to be {note.state}")
-    seeks_host = note.state in (JobState.RESTORING, JobState.STRANDED) and note.code != Reason.RESUMING
-    is_lost = note.lost_seconds is not None or seeks_host
-    lost_at = wall - (note.lost_seconds or 0.0)
     noted = line.without_top(record) if note.void_trial else record
     if record.trial and not (noted.trial or noted.runner):  # nothing is left to answer it
         noted = replace(noted, save_request=transitions.unmet(record.save_request))
-    if noted.trials:
-        *below, top = noted.trials
-        top = replace(top, lost_at=None if note.code == Reason.ON_TRIAL else top.lost_at or lost_at)
-        noted = replace(noted, trials=(*below, top))
-    noted = replace(
-        noted,
-        state=JobState.FINISHING if end_is_saved and note.state is JobState.RUNNING else note.state,
-        reason=transitions.clipped(note.reason),
-        reason_code=note.code[:MAX_CODE],
-        lost_at=(record.lost_at or lost_at) if record.runner and is_lost else None,
-        is_cut_off=note.is_cut_off and record.runner is not None and is_lost,
-    )
+    noted = with_note(noted, note, wall)
     if noted == record:
         raise RefusedError("the record already says so")  # or a corrected note would be repeated for ever
     return replace(noted, version=record.version + 1)

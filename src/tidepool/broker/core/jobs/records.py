@@ -1,4 +1,4 @@
-"""Every submission and job record, and the indexes over them. All changes to a job pass through `put`."""
+"""Every submission and job record, and the indexes over them. A job changes only by `put` or `remark`."""
 
 import bisect
 import re
@@ -39,6 +39,7 @@ from tidepool.model.ids import (
     task_of,
 )
 from tidepool.model.job import FINAL_STATES, JobRecord, JobState
+from tidepool.model.notes import must_be_written
 from tidepool.model.reasons import Reason
 from tidepool.model.site_messages import JobNews
 from tidepool.policy.fair_share import FairQueue, slots_for
@@ -313,6 +314,15 @@ class Jobs:
         if new.campus and new.campus != old.campus:
             spec = family.submission.spec_of(task_of(new.id))
             outbox.send(new.campus, JobNews(new, spec, dispatched, reserved=reserved))
+
+    def remark(self, family: Family, old: JobRecord, new: JobRecord) -> None:
+        """As `put`, for what the job's campus has said and so knows. Mere words wait for the next write."""
+        self._swap(family, task_of(new.id), old, new)
+        if must_be_written(old, new):
+            self._outbox.put(Table.JOB.key(new.id), new)
+        self._outbox.note_change(new.id, of_state=new.state is not old.state)
+        if new.state is not old.state:
+            self.on_change(family, ())
 
     def remove_task(self, family: Family, record: JobRecord) -> None:
         self._swap(family, task_of(record.id), record, None)

@@ -11,13 +11,13 @@ from tidepool.broker.core.jobs.family import raised
 from tidepool.model.ids import HostName, JobId, submission_of
 from tidepool.model.job import JobRecord, JobState, SaveRequest
 from tidepool.model.line import seen_by
+from tidepool.model.notes import MAX_REASON_CHARACTERS
 from tidepool.model.reasons import Reason
 from tidepool.model.views import ReleaseRequest
 
 HELD_BY_OWNER = "held by its owner"
 CANCELLED_BY_OWNER = "cancelled by its owner"
 RECOVERED = "the ledger was recovered after losing writes"
-MAX_REASON_CHARACTERS = 1_000
 MAX_FORMER_HOLDERS = 16
 
 

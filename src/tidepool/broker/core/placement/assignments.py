@@ -304,4 +304,4 @@ class Assignments:
                 jobs.append(JobNews(record, None if shares and spec == last else spec))
                 last = spec
         hosts = tuple(self._directory.lines.values())
-        return Assign(self.plans(), hosts, tuple(jobs), self._signer.line_key(campus), shares)
+        return Assign(self.plans(), hosts, tuple(jobs), self._signer.line_key(campus), shares, True)
