@@ -69,6 +69,8 @@ class _BlobsInMemory(blobs.BlobFolder):
         blobs.decode(digest, blob)
         self._blobs[digest] = blob
 
+    put_unsynced = put
+
 
 @functools.cache
 def _brokers_of(pool: Path) -> list[Folder]:
@@ -95,6 +97,7 @@ class _Instance:
         self._vault = vault
         self._head = order.record.output.stdout
         self._receipts: tuple[SegmentReceipt, ...] = ()
+        self._has_exited = False
 
     def plant_past(self, user: str, count: int, brokers: list[Folder]) -> None:
         """Writes that many segments straight into every vault, as docs/formats/vault.md describes them.
@@ -114,15 +117,18 @@ class _Instance:
         self._receipts = (SegmentReceipt(Stream.STDOUT, Head(), self._head, mac),)
 
     async def print_and_upload(
-        self, epoch: int, committed: Output
+        self, epoch: int, committed: Output, is_last: bool
     ) -> tuple[Output, tuple[SegmentReceipt, ...]]:
-        """Hold `turn`."""
+        """Hold `turn`. An end that is slow to upload is saved too, with the same output."""
+        if self._has_exited:
+            return Output(self._head), beyond(committed, self._receipts)
         with (spool := self.folder / "stdout").open("ab") as file:
             start, end = file.tell(), file.tell() + file.write(self._print())
         [receipt] = await _patiently(
             lambda: self._vault.upload_output(self.job, epoch, Stream.STDOUT, self._head, spool, start, end)
         )
         self._head, self._receipts = receipt.after, beyond(committed, (*self._receipts, receipt))
+        self._has_exited = is_last
         return Output(self._head), self._receipts
 
     def _print(self) -> bytes:
@@ -193,14 +199,14 @@ class PrintingHost(ImitatedHost):
         instance = self._instances[order.ticket]
         async with instance.turn:
             await asyncio.sleep(PAUSE_SECONDS)
-            upload = instance.print_and_upload(order.epoch, order.committed)
+            upload = instance.print_and_upload(order.epoch, order.committed, is_last=bool(order.end))
             output, receipts = await self._timed("output", order.job, upload)
         self._capture(order, output, receipts)
 
     async def _upload_end(self, order: effects.UploadEnd) -> None:
         job, instance = order.job, self._instances[order.ticket]
         async with instance.turn:
-            upload = instance.print_and_upload(order.epoch, order.committed)
+            upload = instance.print_and_upload(order.epoch, order.committed, is_last=True)
             output, receipts = await self._timed("output", job, upload)
         (instance.folder / RESULT_FILE).write_bytes(result_of(job, output.stdout.length))
         packed = pack_inputs([(RESULT_FILE, instance.folder / RESULT_FILE)])
