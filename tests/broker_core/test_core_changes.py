@@ -277,14 +277,18 @@ def test_a_job_past_its_limit_is_held_and_released_with_more(pool, job):
 
 
 def test_reports_from_abroad_reach_the_keeper_or_get_the_ledgers_word(pool, job):
-    def heard(job):
+    copy = Checkpoint(1, 1, "root")
+
+    def heard(job, copies=(copy,)):
         pool.mail.clear()
-        pool.say("south", site.Heard("south-a1", Holding(job, "run", 1)))
+        pool.say("south", site.Heard("south-a1", Holding(job, "run", 1, copies=copies)))
         return pool.mail
 
-    assert [(campus, type(item)) for campus, item in heard(job)] == [("north", site.Heard)]
+    for mail in (list(heard(job)), heard(job, copies=())):
+        assert [(campus, type(item)) for campus, item in mail] == [("north", site.Heard)]
     pool.core.control.cancel("ada", job)
     pool.flush()
+    assert heard(job, copies=()) == []
     assert heard(job)[0][1].order.record.state is JobState.CANCELLED
     pool.core.control.remove("ada", job)
     pool.flush()

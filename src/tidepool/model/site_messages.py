@@ -164,7 +164,10 @@ class Change(Message, frozen=True):
 
 
 class Directory(Message, frozen=True):
-    """Changed lines: a campus's own on the way up; the other campuses', and new or revoked hosts, down."""
+    """Changed lines: a campus's own on the way up; the other campuses', and new or revoked hosts, down.
+
+    A line with no offer leaves the last one standing.
+    """
 
     hosts: tuple[HostInfo, ...]
 
@@ -306,6 +309,7 @@ class SiteHello(Message, frozen=True):
     lacks_list: bool | None = None  # `saves` is from a missing or damaged file. None before 0.5.1.
     listed_until: float = 0.0  # `Saved.at` of the last save that it saw made, so `saves` is no older
     shares_specs: bool = False  # it can read such an `Assign`, unlike 0.5.1
+    keeps_offers: bool = False  # that a `Directory` leaves out, unlike 0.6.0
 
 
 class FromCampus(Message, frozen=True):

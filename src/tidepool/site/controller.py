@@ -160,6 +160,7 @@ class ControllerCore:
             was_away=self._was_away,
             lacks_list=False,
             shares_specs=True,
+            keeps_offers=True,
         )
 
     def broker_lost(self, now: float) -> None:

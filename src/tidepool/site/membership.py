@@ -2,6 +2,8 @@
 
 from math import inf
 
+from msgspec.structs import replace
+
 from tidepool.model.fleet import ALLOW_UNSAFE, HostInfo, HostState
 from tidepool.model.host_messages import Hello, Holding, Vitals
 from tidepool.model.ids import Address, JobId
@@ -21,6 +23,17 @@ class Membership:
         self._state = state
         self._vitals: dict[Host, Vitals] = {}
         self._undialable: set[Host] = set()
+        self._published: dict[Host, HostInfo] = {}  # as the leader has them
+
+    def changed_lines(self, hosts: list[Host]) -> tuple[HostInfo, ...]:
+        """For the leader, which keeps an offer until it is sent another."""
+        lines = []
+        for host in hosts:
+            line, old = host.info, self._published.get(host)
+            if line != old:
+                self._published[host] = line
+                lines.append(replace(line, offer=None) if old and old.offer == line.offer else line)
+        return tuple(lines)
 
     def read_directory(self, info: HostInfo) -> None:
         state = self._state
@@ -37,6 +50,7 @@ class Membership:
                 host.state = HostState.AWAY
                 self.died(host)
         if host.local:
+            self._published.pop(host, None)
             if info.state is HostState.REVOKED:
                 self._set_state(host, info.state, info.reason)
                 self.forget_holdings(host)
@@ -47,7 +61,8 @@ class Membership:
             self.forget_holdings(host)
         host.run, host.address, host.room = info.run, info.address, info.room or NO_ROOM
         host.own_address = info.own_address
-        state.fleet.take_offer(host, info.offer)
+        if info.offer:
+            state.fleet.take_offer(host, info.offer)
         if (host.ready_for, host.cleared_for) != (info.ready_for, info.cleared_for):
             host.ready_for, host.cleared_for = info.ready_for, info.cleared_for
             state.mark_watchers(host)
@@ -66,6 +81,7 @@ class Membership:
         host.address = None if host in self._undialable else address
         host.own_address, host.cards = hello.own_address, hello.cards
         self._vitals[host] = hello.vitals
+        self._published.pop(host, None)  # a ledger in doubt counts the hosts that it has heard of since
         self.heard_again(host)
 
     def heard_again(self, host: Host) -> None:

@@ -261,6 +261,7 @@ class BrokerCore:
             self._do("judging the ledger", self.trust.tick)
             self._do("ending a former key", self._key_changes.tick)
             self._do("assigning campuses", self._assignments.review)
+            self._do("passing on hosts' lines", self.sites.bulletin.tick)
             self._do("reviewing the queue", self._dispatcher.tick)
             self._do("waking hosts", self._waker.tick)
             self._do("expiring uploads", self.storage.expire_pins)

@@ -11,12 +11,14 @@ from tidepool.broker.core.jobs.changes import Changes
 from tidepool.broker.core.jobs.records import Jobs, looked_after_by
 from tidepool.broker.core.outbox import LinkId, Outbox
 from tidepool.broker.core.placement.assignments import Assignments, Controller
+from tidepool.broker.core.placement.bulletin import Bulletin
 from tidepool.broker.core.placement.directory import Directory
 from tidepool.broker.core.placement.dispatch import Dispatcher
 from tidepool.broker.core.recovery.lost_saves import LostSaves
 from tidepool.broker.core.recovery.trust import LedgerTrust
 from tidepool.broker.core.settings import Clock
 from tidepool.model import site_messages
+from tidepool.model.campuses import allows
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.fleet import HostInfo
 from tidepool.model.host_messages import (
@@ -24,6 +26,7 @@ from tidepool.model.host_messages import (
     Holding,
     Inspect,
     Inspected,
+    JobReport,
     News,
     Prepare,
     Tail,
@@ -76,6 +79,7 @@ class Sites:
         self._lost_saves = lost_saves
         self._trust = trust
         self._clock = clock
+        self.bulletin = Bulletin(outbox, directory, clock)
         self._names: dict[LinkId, str] = {}
         self._last_link = 0
         self._runs: dict[str, str] = {}  # of each controller's latest link
@@ -102,6 +106,8 @@ class Sites:
             self._close(replaced.link)
         link = self._last_link = self._last_link + 1
         self._names[link] = name
+        if hello.keeps_offers:
+            self.bulletin.keep_offers.add(link)
         self.witness(hello.stamp)
         if not self._outbox.halt:
             is_later = hello.stamp is not None and self._outbox.lacks_write(hello.stamp)
@@ -139,6 +145,7 @@ class Sites:
 
     def disconnect(self, link: LinkId) -> None:
         self._outbox.witnesses.discard(link)
+        self.bulletin.keep_offers.discard(link)
         if name := self._names.pop(link, None):
             self._left_at[name] = self._clock.now
             self._assignments.leave(name)
@@ -199,8 +206,7 @@ class Sites:
             case Change():
                 self._changes.apply(campus, item)
             case site_messages.Directory():
-                reported = (self._directory.report(campus, line) for line in item.hosts)
-                self._share(tuple(line for line in reported if line), but_not_with=campus)
+                self.bulletin.take(campus, item.hosts)
                 self._trust.hear_hosts(campus, item.hosts)
                 self._dispatcher.wake()
             case Load():
@@ -241,18 +247,21 @@ class Sites:
         host, job = self._directory.usable(heard.host), heard.report.job
         if host is None or host.campus != campus:
             return
+        if _has_nothing(heard.report) and not any(job in jobs for jobs in self._jobs.on_campus.values()):
+            return  # it has cleared up after the job, and needs no news of it
         record = self._storage.record(job)
         if record and not record.is_settled and not self._storage.may_have(host.name, job):
             return  # or a claim to have a copy would make it a holder
         lost_save = heard.report.lost_save if isinstance(heard.report, Holding) else None
         if lost_save:
             self._lost_saves.take_back(job, lost_save, [host], campus)
-        record = self._storage.record(job)
+            record = self._storage.record(job)
         if isinstance(heard.report, Tail | Inspected):
             if record and record.runner and record.runner.host == host.name:
                 self._outbox.hand_over(heard.report)
         elif record and (keeper := looked_after_by(record)):
             if not (lost_save and keeper == campus):  # which has it, and would pass it up again
+                self.bulletin.hurry(host)
                 self._outbox.send(keeper, heard)
         elif record or self._jobs.was_removed(job):
             news = News(job, record, self._outbox.stamp(), may_return=self._storage.may_return(job))
@@ -266,8 +275,8 @@ class Sites:
             self._outbox.send(host.campus, tell)
 
     def _may_give(self, campus: CampusName, job: JobId, name: HostName) -> bool:
-        record = self._storage.record(job)
-        return bool(record and looked_after_by(record) == campus and self._storage.may_have(name, job))
+        family, host = self._jobs.on_campus[campus].get(job), self._directory.usable(name)
+        return bool(family and host and allows(family.submission.spec.campuses, host.campus))
 
     def _close(self, link: LinkId) -> None:
         del self._names[link]
@@ -280,7 +289,7 @@ class Sites:
                 line = self._directory.enrol(member)
                 if campus_is_new:
                     self._send_plans()
-                self._share((line,))
+                self.bulletin.announce(line)
                 if campus_is_new:
                     self._assignments.review()
                     self._trust.tick()
@@ -297,7 +306,8 @@ class Sites:
         for campus in self._outbox.routes:
             self._outbox.send(campus, plans)
 
-    def _share(self, lines: tuple[HostInfo, ...], but_not_with: CampusName | None = None) -> None:
-        for campus in self._outbox.routes:
-            if lines and campus != but_not_with:
-                self._outbox.send(campus, site_messages.Directory(lines))
+
+def _has_nothing(report: JobReport) -> bool:
+    return (
+        report == Holding(report.job, report.run, report.sequence) if isinstance(report, Holding) else False
+    )

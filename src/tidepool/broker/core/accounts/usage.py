@@ -121,9 +121,13 @@ class Meter:
         return Usage(months, tuple(users), _by_campus(labs), labs, tuple(groups))
 
     def _follow(self, job: JobId, record: JobRecord | None) -> None:
-        if old := self._running.pop(job, None):
-            self._count(*old, -1)
-        if record and record.runner and record.state in (JobState.RUNNING, JobState.FINISHING):
+        old = self._running.get(job)
+        if not (record and record.runner and record.state in (JobState.RUNNING, JobState.FINISHING)):
+            if old:
+                self._count(*self._running.pop(job), -1)
+        elif not (old and old[0] == record.runner.host and old[1].cores == record.needs.cores):
+            if old:
+                self._count(*old, -1)
             host = self._directory.lines[record.runner.host]
             self._running[job] = host.name, _Load(record.user, host.campus, host.lab, record.needs.cores)
             self._count(*self._running[job], +1)

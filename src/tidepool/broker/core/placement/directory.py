@@ -6,6 +6,7 @@ Only offers and cards are durable, so that hosts which are off can still be plan
 from collections import Counter
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
+from functools import lru_cache
 from typing import TypeVar
 
 from msgspec import Struct
@@ -96,22 +97,26 @@ class CampusHosts:
                 self.misfits.clear()
             self.misfits.add(demand)
 
-    def count(self, line: HostInfo, change: int, is_drained: bool, is_reserved: bool) -> None:
+    def count(self, line: HostInfo, change: int, is_drained: bool) -> None:
+        """All but its room."""
         tally(self.census, (line.offer, line.state, is_drained), change)
+        if line.state is HostState.READY and line.offer and line.room:
+            self.slots += change * line.offer.slots
+            if not is_drained:
+                tally(self.lent_hosts, line.lab, change)
+                tally(self.lent_slots, line.lab, change * line.offer.slots)
+
+    def count_room(self, line: HostInfo, change: int, is_open: bool) -> None:
         offer, room = line.offer, line.room
-        if line.state is not HostState.READY or offer is None or room is None:
+        if line.state is not HostState.READY or offer is None or room is None or room.slots <= 0:
             return
-        self.slots += change * offer.slots
-        self.free_slots += change * max(0, room.slots)
-        if is_drained:
-            return
-        tally(self.lent_hosts, line.lab, change)
-        tally(self.lent_slots, line.lab, change * offer.slots)
-        if room.slots <= 0 or line.is_promised or is_reserved:
+        self.free_slots += change * room.slots
+        if line.is_promised or not is_open:
             return
         if change > 0:
             self.free.setdefault(offer, {})[line.name] = room
-            self.misfits -= {d for d in self.misfits if d.fits_but_for_disk(room) and d.met_by(offer)}
+            if self.misfits:
+                self.misfits -= {d for d in self.misfits if d.fits_but_for_disk(room) and d.met_by(offer)}
         else:
             del self.free[offer][line.name]
             if not self.free[offer]:
@@ -130,7 +135,8 @@ class Directory:
         self.freed: set[HostName] = set()  # where a slot has come free, since dispatch last emptied this
         self.core_shares: dict[HostName, float] = {}  # of the hosts whose jobs share cores
         self.reserved: dict[HostName, None] = {}  # see reservations.py
-        offers = dict(ledger.rows(Table.OFFER, Offer))
+        self._oversized: set[HostName] = set()  # their last offers, which later lines leave out
+        offers = {name: _shared(offer) for name, offer in ledger.rows(Table.OFFER, Offer)}
         cards = dict(ledger.rows(Table.CARDS, tuple[str, ...]))
         for host in hosts:
             self.enrol(host, offers.get(host.name), cards.get(host.name, ()))
@@ -159,19 +165,24 @@ class Directory:
         known = self.lines.get(line.name)
         if known is None or known.campus != campus or HostState.REVOKED in (known.state, line.state):
             return None
-        if (line.campus, line.lab, line.enrolment) != (campus, known.lab, known.enrolment) or not line.offer:
-            offer = line.offer or known.offer
-            line = replace(line, campus=campus, lab=known.lab, offer=offer, enrolment=known.enrolment)
-        if line.offer and line.offer != known.offer:
+        offer = known.offer
+        if line.offer and line.offer != offer:
             if is_oversized(line.offer):
+                self._oversized.add(line.name)
                 return None
             self._outbox.boundary()
-            self._outbox.put(Table.OFFER.key(line.name), line.offer)
+            self._outbox.put(Table.OFFER.key(line.name), offer := _shared(line.offer))
+        if line.offer:
+            self._oversized.discard(line.name)
+        elif line.name in self._oversized:
+            return None
         if line.cards and line.cards != known.cards:
             self._outbox.boundary()
             self._outbox.put(Table.CARDS.key(line.name), line.cards)
-        elif known.cards and not line.cards:
-            line = replace(line, cards=known.cards)
+        cards = line.cards or known.cards
+        line = replace(
+            line, campus=campus, lab=known.lab, offer=offer, enrolment=known.enrolment, cards=cards
+        )
         self._set(line)
         return line
 
@@ -203,16 +214,19 @@ class Directory:
             self._count(line, +1)
 
     def set_reserved(self, host: HostName, is_reserved: bool) -> None:
-        self._count(self.lines[host], -1)
+        self._count_room(self.lines[host], -1)
         if is_reserved:
             self.reserved[host] = None
         else:
             del self.reserved[host]
-        self._count(self.lines[host], +1)
+        self._count_room(self.lines[host], +1)
 
     def _set(self, line: HostInfo) -> None:
-        if old := self.lines.get(line.name):
-            self._count(old, -1)
+        old, count = self.lines.get(line.name), self._count
+        if old:
+            if old.state is line.state and old.offer is line.offer and old.room and line.room:
+                count = self._count_room
+            count(old, -1)
             if _free_slots(line) > _free_slots(old):
                 self.freed.add(line.name)
         self.lines[line.name] = line
@@ -220,15 +234,26 @@ class Directory:
             self.core_shares[line.name] = line.core_share
         else:
             self.core_shares.pop(line.name, None)
-        self._count(line, +1)
+        count(line, +1)
 
     def is_drained(self, line: HostInfo) -> bool:
         return line.name in self._drained or line.lab in self._drained
 
     def _count(self, line: HostInfo, change: int) -> None:
-        self.campuses[line.campus].count(line, change, self.is_drained(line), line.name in self.reserved)
+        self.campuses[line.campus].count(line, change, self.is_drained(line))
+        self._count_room(line, change)
         if line.offer and line.state is not HostState.REVOKED:
             tally(self.offers, line.offer, change)
+
+    def _count_room(self, line: HostInfo, change: int) -> None:
+        is_open = not (self.is_drained(line) or line.name in self.reserved)
+        self.campuses[line.campus].count_room(line, change, is_open)
+
+
+@lru_cache(1024)
+def _shared(offer: Offer) -> Offer:
+    """A lab's hosts mostly offer the same, and an object is quickly compared with itself."""
+    return offer
 
 
 def _free_slots(line: HostInfo) -> int:
@@ -236,6 +261,7 @@ def _free_slots(line: HostInfo) -> int:
 
 
 def tally(counter: Counter[Counted], key: Counted, change: int) -> None:
-    counter[key] += change
-    if not counter[key]:
-        del counter[key]
+    if count := counter.get(key, 0) + change:
+        counter[key] = count
+    else:
+        counter.pop(key, None)
