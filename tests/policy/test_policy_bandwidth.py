@@ -120,7 +120,16 @@ def test_no_link_passes_its_budget_none_idles_and_every_transfer_gets_its_turn(s
         if draw < 0.5:
             size, priority = chance.choice((0.1, 1, 50, 2000)), chance.choice(list(Priority))
             path, is_fixed = chance.sample(links, 3), chance.random() < 0.1
-            flows.append(lab.start(size, priority, chance.uniform(0, step), path, is_fixed=is_fixed))
+            flows.append(
+                lab.start(
+                    size,
+                    priority,
+                    chance.uniform(0, step),
+                    path,
+                    is_fixed=is_fixed,
+                    is_quick=seed % 2 and not is_fixed,
+                )
+            )
         elif flows and draw < 0.55:
             lab.scheduler.rerank(flow := chance.choice(flows), chance.choice(list(Priority)), flow.size)
         elif flows and draw < 0.6 and not (flow := chance.choice(flows)).is_fixed:
@@ -128,22 +137,14 @@ def test_no_link_passes_its_budget_none_idles_and_every_transfer_gets_its_turn(s
         elif moving:
             flows.remove(done := chance.choice(moving))
             lab.scheduler.close(done)
+        if step % 10 == 0:
+            lab.scheduler.tick()
         lab.scheduler.grant()
         for link in links:
             assert link.granted == sum(flow.rate for flow in flows if link in flow.links) <= link.budget
         for flow in flows:
             assert flow.rate or any(link.spare < 0.7 * link.budget for link in flow.links)
     assert not flows and not any(link.granted or link.owed_bytes for link in links)
-
-
-def test_a_transfer_that_is_about_to_end_is_left_to_unless_it_overstays():
-    lab = Lab()
-    brief = lab.start(40, is_fresh=True)
-    small = lab.start(4)
-    assert (rates(brief), small.rate) == ([100], 0)
-    lab.scheduler.overstay(brief)
-    lab.scheduler.grant()
-    assert small.rate > 0
 
 
 def test_behind_a_queue_small_transfers_go_slower_and_more_at_once():

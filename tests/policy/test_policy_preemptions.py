@@ -16,6 +16,6 @@ def test_a_flow_that_is_slowed_and_freed_again_and_again_soon_leaves_the_others_
         scheduler.grant()
     assert len(rates) <= 2 * MOST_PREEMPTIONS + 2
     assert urgent.rate < other.rate
-    scheduler.allow_preemptions()
+    scheduler.tick()
     scheduler.grant()
     assert urgent.rate > other.rate

@@ -7,6 +7,9 @@ that, so it takes its band's share in time instead: it goes first once enough by
 
 First saves differ, since a crowd of them is all of one age. The smallest goes first, unless one is half done.
 
+A quick transfer would be over before a change of its rate had paid. So it waits for its turn, and then keeps
+the one rate that it gets, unless a restore needs that, or a transfer that has long been first in its queue.
+
 A transfer that wants more waits at its bottleneck, and is looked at again only when that link eases.
 """
 
@@ -18,8 +21,8 @@ from enum import IntEnum
 from itertools import count
 from math import inf, log
 from operator import attrgetter
-from typing import TypeAlias
 
+from tidepool.policy.link_queues import Band, Line, LinkQueues, Rank
 from tidepool.policy.links import Link
 from tidepool.policy.tuning import Tuning
 
@@ -37,9 +40,9 @@ class Priority(IntEnum):
 MOST_PREEMPTIONS = 3  # by one flow in a few seconds, since floors and relays could take in a circle for ever
 ALL_FLOORS_SHARE = 0.5  # of a link, at most, while a job stands still for it
 OUTGROWN = 1.25  # times the budget by which a fixed rate was given
+PATIENT_TICKS = 2  # for which a quick transfer may keep its rate, or be first in a queue and take no other's
+RESTING_TICKS = 5  # of a quick spare copy that has made way, or it would rise and fall with every save
 
-Band: TypeAlias = tuple[int, int]  # lower goes first
-Rank: TypeAlias = tuple[Band, float, int]
 OVERDUE: Band = (-1 << 9, 0)
 SPENT: Band = (1 << 9, 0)  # behind all that something waits for
 
@@ -58,23 +61,25 @@ class Flow:
         "bypasses_vault",
         "ceiling",
         "is_fixed",
-        "is_fresh",
         "is_half_done",
         "is_outdated",
+        "is_quick",
         "is_small",
         "is_spent",
+        "line",
         "links",
         "on_change",
         "overtaken",
         "owed",
-        "place",
         "priority",
         "rank",
         "rate",
+        "route",
         "since",
         "size",
         "told",
         "top",
+        "waited",
     )
 
     def __init__(
@@ -86,6 +91,7 @@ class Flow:
         on_change: Callable[[], None] = _nothing,
     ) -> None:
         self.links = links
+        self.route = tuple(link for link in links if link.is_shared)
         self.size = size
         self.owed = size  # its part of the links' backlog
         self.priority = priority
@@ -95,7 +101,8 @@ class Flow:
         self.is_fixed = False  # its host takes no second rate
         self.is_outdated = False  # it is fixed, and budgets have changed: its owner should begin it again
         self.top = inf  # the thinnest budget when it was last served
-        self.is_fresh = False  # until `overstay`; if it is brief, only a restore pre-empts it
+        self.is_quick = False  # set it if its size is known; `request` clears it if that is too large
+        self.waited = 0  # ticks at which it was first of its band at a link
         self.is_half_done = False  # its save can no longer be captured afresh, and only grows older
         self.bypasses_vault = False  # so the vaults must leave it room on an uplink
         self.is_small = True  # its size is trusted, so it is not given more than it could use
@@ -104,11 +111,11 @@ class Flow:
         self.rate = 0  # 0 until it starts, and never again
         self.told = 0
         self.rank: Rank = ((0, 0), since, 0)
-        self.place: tuple[Link, Band, int] | None = None  # in a queue, with its entry's number
+        self.line: Line[Flow] | None = None
 
     @property
     def bottleneck(self) -> Link | None:
-        return self.place[0] if self.place else None
+        return self.line.link if self.line else None
 
 
 class _Traffic:
@@ -147,22 +154,27 @@ class LinkScheduler:
         self._tuning = tuning
         self._weights = (tuning.restore_weight, tuning.repair_weight, tuning.first_save_weight, 1.0)
         self._traffic: defaultdict[Link, _Traffic] = defaultdict(_Traffic)
-        self._queues: dict[Link, dict[Band, list[tuple[Rank, int, Flow]]]] = {}
+        self._queues = LinkQueues[Flow]()
         self._unexamined: list[tuple[Rank, int, Flow]] = []
         self._eased: dict[Link, None] = {}
         self._changed: dict[Flow, None] = {}
         self._preemptions: dict[Flow, int] = {}
+        self._keeping: dict[Flow, int] = {}  # those that are not raised, and until which tick
+        self._ticks = 0
         self._numbers = count()
 
     def request(self, flow: Flow) -> Flow:
         for link in flow.links:
             link.owed_bytes += flow.owed
+            flow.is_quick &= flow.size < link.budget * self._tuning.quick_transfer_seconds
         self.rerank(flow, flow.priority, flow.size)
         return flow
 
     def rerank(self, flow: Flow, priority: Priority, size: int) -> None:
         tuning = self._tuning
         self._recount(flow, flow.rate, 0)
+        if priority is not flow.priority:
+            self._keeping.pop(flow, None)
         flow.priority, flow.size = priority, size
         if priority is Priority.SPARE:
             level = 1 << 10
@@ -187,20 +199,17 @@ class LinkScheduler:
                 self._set_rate(flow, max(1, int(ceiling)))
             self._examine(flow)
 
-    def overstay(self, flow: Flow) -> None:
-        """It should have ended by now, and others may take its rate."""
-        flow.is_fresh = False
-        self._eased.update(dict.fromkeys(flow.links))
-
     def set_spent(self, flow: Flow, is_spent: bool) -> None:
         """One whose grant has covered its bytes keeps its rate only while no other wants it."""
         for link in flow.links:
             link.owed_bytes -= flow.owed
-        flow.owed, flow.is_spent, flow.is_fresh = 0, is_spent, False
+        flow.owed, flow.is_spent, flow.is_quick = 0, is_spent, False
+        self._keeping.pop(flow, None)
         self.rerank(flow, flow.priority, flow.size)
 
     def close(self, flow: Flow) -> None:
         flow.on_change = None
+        self._keeping.pop(flow, None)
         self._wait_at(flow, None)
         self._recount(flow, flow.rate, 0)
         for link in flow.links:
@@ -219,7 +228,7 @@ class LinkScheduler:
             for flow in [flow for flow in flows if not flow.is_fixed]:
                 self._set_rate(flow, max(1, int(flow.rate * kept)))
                 self._examine(flow)
-        self._eased.update(dict.fromkeys(self._queues))
+        self._eased.update(dict.fromkeys(self._queues.links()))
 
     def moving(self, link: Link) -> Iterable[Flow]:
         return self._traffic[link].moving if link in self._traffic else ()
@@ -230,8 +239,8 @@ class LinkScheduler:
             while self._eased or self._unexamined:
                 eased, self._eased = self._eased, {}
                 for link in eased:
-                    for band in list(self._queues.get(link, ())):
-                        self._examine_next(link, band)
+                    for first in self._queues.firsts(link):
+                        self._examine(first)
                 if self._unexamined:
                     self._serve(heapq.heappop(self._unexamined)[2])
                     if must_stop():
@@ -245,9 +254,17 @@ class LinkScheduler:
                 break
         return not (self._eased or self._unexamined or self._changed)
 
-    def allow_preemptions(self) -> None:
-        """Call every few seconds. Another campus's answer can begin a new round at once."""
-        for flow, preemptions in self._preemptions.items():
+    def tick(self) -> None:
+        """Call every two seconds or so. No transfer needs a timer of its own."""
+        self._ticks += 1
+        for flow in [flow for flow, until in self._keeping.items() if until <= self._ticks]:
+            del self._keeping[flow]
+            self._examine(flow)
+        for link in self._queues.links():
+            for first in self._queues.firsts(link):
+                first.waited += 1
+                self._examine(first)
+        for flow, preemptions in self._preemptions.items():  # another campus's answer can begin a new round
             if preemptions >= MOST_PREEMPTIONS:
                 self._examine(flow)
         self._preemptions.clear()
@@ -255,23 +272,11 @@ class LinkScheduler:
     def _examine(self, flow: Flow) -> None:
         heapq.heappush(self._unexamined, (flow.rank, next(self._numbers), flow))
 
-    def _examine_next(self, link: Link, band: Band) -> None:
-        if first := self._first_at(link, band):
-            self._examine(first)
-
-    def _first_at(self, link: Link, band: Band) -> Flow | None:
-        queue = self._queues[link].get(band)
-        while queue and queue[0][2].place != (link, band, queue[0][1]):
-            heapq.heappop(queue)
-        if not queue:
-            self._queues[link].pop(band, None)
-        return queue[0][2] if queue else None
-
     def _starved(self, link: Link, by: Flow) -> list[Flow]:
         """The first of each other band that waits there, and has nothing moving."""
-        moving = self._traffic.get(link, _IDLE).bands
-        bands = [band for band in self._queues.get(link, ()) if band != by.rank[0] and band < SPENT]
-        return [flow for band in bands if not moving.get(band) and (flow := self._first_at(link, band))]
+        moving, own = self._traffic.get(link, _IDLE).bands, by.rank[0]
+        firsts = self._queues.firsts(link)
+        return [x for x in firsts if (band := x.rank[0]) != own and band < SPENT and not moving.get(band)]
 
     def _is_overdue(self, flow: Flow) -> bool:
         share = self._tuning.least_fixed_share
@@ -285,52 +290,41 @@ class LinkScheduler:
                     self.rerank(other, other.priority, other.size)
 
     def _wait_at(self, flow: Flow, link: Link | None) -> None:
-        former, band = flow.place, flow.rank[0]
-        if link is (former[0] if former else None):
-            return
-        flow.place = None
+        queues, line, left = self._queues, flow.line, []
+        key = (flow.route if link.is_shared else link, flow.rate > 0) if link else None
+        if line and line.key != key:
+            if queues.leave(flow, line):
+                left.append((line.link, line.band))
+            line = None
         if link:
-            flow.place = (link, band, number := next(self._numbers))
-            heapq.heappush(self._queues.setdefault(link, {}).setdefault(band, []), (flow.rank, number, flow))
-        if former:
-            self._examine_next(former[0], former[1])
+            line = line or queues.join(flow, flow.rank, key, link)
+            if line.link is not link and line.heap[0][2] is flow:
+                left.append((line.link, line.band))
+                queues.move(line, link)
+        flow.line = line
+        for place in left:
+            if first := queues.first(*place):
+                self._examine(first)
 
     def _serve(self, flow: Flow) -> None:
         """Raise its rate, if that is worth a message to each host concerned."""
         if flow.on_change is None:
             return
-        tuning, thinnest, queue = self._tuning, inf, 0.0
-        for link in flow.links:
-            if link.budget < thinnest:
-                thinnest = link.budget
-            if (seconds := (link.owed_bytes - flow.owed) / link.budget) > queue:
-                queue = seconds
-        top = thinnest
-        if flow.is_small:
-            top = min(top, max(flow.size / self._least_seconds(flow, queue), tuning.least_top_rate))
-        is_choosy = flow.is_fixed and flow.rank[0] != OVERDUE
-        step = max(1, int(top * (tuning.least_fixed_share if is_choosy else tuning.floor_share / 2)))
-        gain = int(min(top, flow.ceiling)) - flow.rate
-        if flow.ceiling < top or not flow.rate:  # a ceiling is met exactly, to show that it is what binds
-            step = min(step, max(1, gain))
-        if gain < step or (flow.is_fixed and flow.rate):
+        thinnest = min((link.budget for link in flow.links), default=inf)
+        step, gain = self._wants(flow, thinnest)
+        if gain < step or (flow.is_fixed and flow.rate) or flow in self._keeping:
             self._wait_at(flow, None)
             return
         bottleneck, preemptions = None, self._preemptions.get(flow, 0)
         floors: dict[Link, int] = {}  # fixed now, since taking from one link changes the bands of the next
-        is_spare = flow.priority is Priority.SPARE
         for link in flow.links:
-            room, traffic = int(link.budget - link.granted), self._traffic.get(link, _IDLE)
+            room = int(link.budget - link.granted)
             if room < gain and preemptions < MOST_PREEMPTIONS:
                 floors[link] = self._floor(link, flow)
                 for _, rate in self._victims(link, flow, gain, floors[link]):
                     room += rate
-            if flow.is_fixed:  # what they take cannot be taken back
-                owed = sum(not x.is_fixed or x.rank[0] == OVERDUE for x in self._starved(link, flow))
-                left = min(tuning.floor_share * (1 + owed), ALL_FLOORS_SHARE)
-                room = min(room, int(link.budget * (1 - left)) - traffic.fixed)
-            if is_spare:  # the vaults go by what checkpoints leave
-                room = min(room, int(link.budget * tuning.spare_share) - traffic.spare)
+            if room >= step:
+                room = self._less_shares(link, flow, room)
             if room < gain:
                 gain, bottleneck = room, link
                 if gain < step:
@@ -338,23 +332,65 @@ class LinkScheduler:
                     return
         for link in flow.links:
             for victim, rate in self._victims(link, flow, gain, floors[link]) if link.spare < gain else ():
-                self._set_rate(victim, victim.rate - rate)
+                rests = victim.is_quick and victim.priority is Priority.SPARE
+                self._set_rate(victim, self._tuning.trickle_rate if rests else victim.rate - rate)
                 self._wait_at(victim, link)
                 self._preemptions[flow] = preemptions + 1
+                if rests:
+                    self._keeping[victim] = self._ticks + RESTING_TICKS
             if link.spare < gain:  # a victim that fell to a trickle on an earlier link has left its band here
                 gain, bottleneck = int(link.spare), link
         flow.top = thinnest
         if gain > 0:
             if not flow.rate:
                 self._overtake(flow)
+                if flow.is_quick:
+                    self._keeping[flow] = self._ticks + PATIENT_TICKS
             self._set_rate(flow, flow.rate + gain)
-        self._wait_at(flow, None if flow.is_fixed and flow.rate else bottleneck)
+        self._wait_at(flow, None if (flow.is_fixed and flow.rate) or flow in self._keeping else bottleneck)
 
-    def _least_seconds(self, flow: Flow, queue: float) -> float:
+    def _wants(self, flow: Flow, thinnest: float) -> tuple[int, int]:
+        """The least rise of its rate that is worth having, and the most."""
+        tuning, top = self._tuning, thinnest
+        if flow.is_small:
+            top = min(top, max(flow.size / self._least_seconds(flow), tuning.least_top_rate))
+        is_choosy = flow.is_fixed and flow.rank[0] != OVERDUE
+        step = top * (tuning.least_fixed_share if is_choosy else tuning.floor_share / 2)
+        gain = min(top, flow.ceiling) - flow.rate
+        if flow.is_quick and flow.waited < PATIENT_TICKS and not flow.rate:
+            step = top * tuning.least_quick_share
+            if not any(self._traffic.get(link, _IDLE).bands.get(flow.rank[0]) for link in flow.route):
+                step = min(step, thinnest * tuning.floor_share - 1)  # its band's floor will do
+        elif flow.is_quick and flow.waited >= PATIENT_TICKS and flow.priority is not Priority.RESTORE:
+            gain = min(
+                gain,
+                max(top * tuning.least_quick_share - flow.rate, min(link.spare for link in flow.links), step),
+            )
+        if flow.ceiling < top or not flow.rate:  # a ceiling is met exactly, to show that it is what binds
+            step = min(step, gain)
+        return max(1, int(step)), int(gain)
+
+    def _less_shares(self, link: Link, flow: Flow, room: int) -> int:
+        """Of that room, what it may take. Other bands cannot take their floors back from every flow."""
+        tuning, traffic = self._tuning, self._traffic.get(link, _IDLE)
+        if flow.is_fixed:
+            owed = sum(not x.is_fixed or x.rank[0] == OVERDUE for x in self._starved(link, flow))
+            left = min(tuning.floor_share * (1 + owed), ALL_FLOORS_SHARE)
+            room = min(room, int(link.budget * (1 - left)) - traffic.fixed)
+        elif flow.is_quick and (starved := self._starved(link, flow)):
+            left = min(tuning.floor_share * len(starved), ALL_FLOORS_SHARE)
+            own_floor = int(link.budget * tuning.floor_share) - traffic.bands.get(flow.rank[0], 0)
+            room = max(room - int(link.budget * left), min(room, own_floor))
+        if flow.priority is Priority.SPARE:  # the vaults go by what checkpoints leave
+            room = min(room, int(link.budget * tuning.spare_share) - traffic.spare)
+        return room
+
+    def _least_seconds(self, flow: Flow) -> float:
         """A grant lies unused while the hosts connect, sync and report. In a queue, slow ones waste less."""
         tuning = self._tuning
         if flow.priority is Priority.RESTORE:
             return tuning.shortest_transfer_seconds
+        queue = max(((link.owed_bytes - flow.owed) / link.budget for link in flow.links), default=0.0)
         return max(tuning.shortest_transfer_seconds, min(queue, tuning.brief_seconds))
 
     def _floor(self, link: Link, flow: Flow) -> int:
@@ -370,13 +406,13 @@ class LinkScheduler:
         band, used = rank[0], traffic.bands
         found, victims = int(link.budget - link.granted), list[tuple[Flow, int]]()
         below_floor = 0 if flow.priority is Priority.SPARE else floor - used.get(band, 0) - found
-        brief = 0.0 if flow.priority is Priority.RESTORE else tuning.brief_seconds
+        spared = self._spared_by(flow)
         flowing, index = traffic.flowing, len(traffic.flowing)
         ahead = bisect_right(flowing, rank, key=_rank)  # so many, which yield only to fill its band's floor
         its_band, over_floor = band, 0
         while index and found < wanted and (index > ahead or below_floor > 0):
             other = flowing[index := index - 1]
-            if other.is_fixed or (other.is_fresh and other.size < (other.rate + 1) * brief):
+            if other.is_fixed or (other.is_quick and other.priority <= spared):
                 continue
             if other.rank[0] != its_band:
                 its_band = other.rank[0]
@@ -395,13 +431,21 @@ class LinkScheduler:
                 index = bisect_left(flowing, (its_band,), hi=index, key=_rank)
         return victims
 
+    def _spared_by(self, flow: Flow) -> int:
+        """The last priority whose quick transfers keep their rates against it."""
+        if not flow.is_quick or flow.waited >= PATIENT_TICKS:
+            return -1
+        return Priority.RESTORE if flow.priority is Priority.RESTORE else Priority.SAVE
+
     def _set_rate(self, flow: Flow, rate: int) -> None:
         self._recount(flow, flow.rate, rate)
         for link in flow.links:
             self._traffic[link].moving[flow] = None
             if rate < flow.rate:
                 self._eased[link] = None
-        flow.rate = rate
+        if rate < flow.rate:
+            self._keeping.pop(flow, None)
+        flow.rate, flow.waited = rate, 0
         self._changed[flow] = None
 
     def _recount(self, flow: Flow, before: int, after: int) -> None:

@@ -22,10 +22,11 @@ FORWARDING_STEP, MOST_FORWARDING_STEPS = 0.05, 6  # of a budget. With a ledger's
 
 
 class Link:
-    __slots__ = ("budget", "copies", "granted", "name", "owed_bytes", "savers", "weight")
+    __slots__ = ("budget", "copies", "granted", "is_shared", "name", "owed_bytes", "savers", "weight")
 
-    def __init__(self, name: str, budget: float) -> None:
+    def __init__(self, name: str, budget: float, *, is_shared: bool = True) -> None:
         self.name = name
+        self.is_shared = is_shared  # by many hosts
         self.budget = budget  # bytes a second
         self.granted = 0  # bytes a second, to transfers under way
         self.owed_bytes = 0  # of transfers waiting or under way
@@ -61,9 +62,9 @@ class Duplex:
 
     __slots__ = ("inward", "outward", "use")
 
-    def __init__(self, name: str, budget: float) -> None:
-        self.outward = Link(name, budget)
-        self.inward = Link(name, budget)
+    def __init__(self, name: str, budget: float, *, is_shared: bool = True) -> None:
+        self.outward = Link(name, budget, is_shared=is_shared)
+        self.inward = Link(name, budget, is_shared=is_shared)
         self.use = 0.0  # the busier way's share of its budget, over the last twenty samples or so
 
     def set_budget(self, budget: float) -> None:

@@ -310,7 +310,7 @@ class Fleet:
         host = self.hosts.get(info.name)
         if host is None:
             lab = self._lab(info.campus, info.lab)
-            link = Duplex(info.name, self.plans.campus(info.campus).host_link)
+            link = Duplex(info.name, self.plans.campus(info.campus).host_link, is_shared=False)
             host = self.hosts[info.name] = Host(info.name, lab, link, info.campus == self.campus)
             lab.hosts.append(host)
             self._set_lab_budget(lab)
