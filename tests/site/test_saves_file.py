@@ -68,11 +68,11 @@ async def test_a_clock_that_was_once_ahead_does_not_make_it_seem_later(saving, t
 
 
 async def test_a_torn_line_costs_only_what_it_said(saving, tmp_path):
-    pool, core, eager, _ = saving
+    pool, core, *_ = saving
     file, path = SavesFile(tmp_path), tmp_path / "saves.json"
     for _ in range(3):
         before = known(core)
-        pool.until_saved(eager)
+        pool.until(lambda old=before: known(core) != old)
         await file.update(core)
     path.write_bytes(path.read_bytes()[:-20])
     assert read(tmp_path) == before != known(core)
