@@ -8,10 +8,10 @@ import pytest
 from drills.bench.operations import Counts, count, record_events
 
 MOST = {
-    "start": Counts(reports=3, orders=3, looks=6, writes=2),
-    "save": Counts(reports=4, orders=8, looks=8, writes=1),
-    "restore": Counts(reports=4, orders=6, looks=9, writes=2),
-    "reboot": Counts(reports=12, orders=22, looks=23, writes=4),
+    "start": Counts(reports=3, orders=3, looks=5, writes=2),
+    "save": Counts(reports=4, orders=8, looks=7, writes=1),
+    "restore": Counts(reports=4, orders=6, looks=8, writes=2),
+    "reboot": Counts(reports=12, orders=15, looks=20, writes=4),
 }
 
 

@@ -1,18 +1,23 @@
 """Saves, repairs and restores on full links."""
 
+from collections import Counter
 from dataclasses import replace as replace_desktop
 
+import pytest
 from msgspec.structs import force_setattr, replace
 
 from drills.chaos.layout import MIB, grid
 from drills.chaos.program import Program
 from tests.chaos.scripted import LONG, Pool
+from tests.site.test_site_futile_work import north
+from tests.site.test_site_replicas import cancel
 from tidepool.broker.core.placement.uplinks import Way
 from tidepool.host.core import events
 from tidepool.model.fleet import CampusPlan, LabPlan
 from tidepool.model.reasons import Reason
 from tidepool.model.views import Member, Role
 from tidepool.policy.links import left_for_vaults
+from tidepool.site.reconcile.reconciler import Reconciler
 
 LARGE = replace(LONG, size=36 * MIB, delta_size=MIB // 8)
 COPY_SECONDS = 10.0  # over a lab's link
@@ -28,8 +33,8 @@ def thin_pool(labs, hosts, **tuning):
     return pool
 
 
-def crowd(pool, count):
-    array = pool.submit(LARGE, array=count)
+def crowd(pool, count, **spec):
+    array = pool.submit(LARGE, array=count, **spec)
     return [f"{array}.{task}" for task in range(count)]
 
 
@@ -239,3 +244,40 @@ def test_a_thin_lab_keeps_room_for_its_hosts_messages():
     [controller] = pool.controllers.values()
     link = controller.core._campuses["north"].state.fleet.labs["north-a"].link.outward
     assert 0.75 * 250_000 < 1.02 * link.budget + 21_000 < 0.95 * 250_000
+
+
+def test_a_first_save_at_a_gate_has_a_draft_and_otherwise_costs_nothing(monkeypatch):
+    def count(reconciler, job):
+        looks[job.id] += 1
+        return reconcile(reconciler, job)
+
+    pool, looks, reconcile = thin_pool(3, 8, least_first_saves=1), Counter(), Reconciler.reconcile
+    jobs = crowd(pool, 18, checkpoint_every=None)
+    pool.run(45)
+    state = north(pool).state
+    waiting = {job: state.jobs[job].record.version for job in jobs if state.jobs[job].save.is_at_gate}
+    monkeypatch.setattr(Reconciler, "reconcile", count)
+    pool.run(30)
+    waiting = {job: version for job, version in waiting.items() if state.jobs[job].save.is_at_gate}
+    assert len(waiting) >= 6
+    for job, version in waiting.items():
+        assert looks[job] <= 1  # which every job gets once a minute
+        assert (state.jobs[job].record.version, state.jobs[job].save.holders) == (version, [])
+        assert pool.status(job).draft_age_seconds and "the link of north-" in pool.status(job).reason
+    pool.until(lambda: all(pool.status(job).saved_checkpoint for job in jobs), 300)
+    pool.finish(*jobs)
+    assert not any(lab.link.outward.owed_bytes for lab in state.fleet.home_labs)
+
+
+@pytest.mark.parametrize("fault", ["cancel", "kill"])
+def test_first_saves_that_come_to_nothing_let_the_next_through(fault):
+    pool = thin_pool(3, 8, least_first_saves=1)
+    jobs = crowd(pool, 9)
+    pool.run(5)
+    state = north(pool).state
+    waiting = [job for job in jobs if state.jobs[job].save.is_at_gate]
+    assert len(waiting) >= 3
+    for job in (job for job in jobs if job not in waiting):
+        cancel(pool, job) if fault == "cancel" else pool.runner(job).kill()
+    pool.until(lambda: not all(state.jobs[job].save.is_at_gate for job in waiting), 5)
+    pool.until(lambda: all(pool.status(job).saved_checkpoint for job in waiting), 200)

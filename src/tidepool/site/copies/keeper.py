@@ -4,6 +4,7 @@ from math import inf
 
 from tidepool.model.job import Checkpoint
 from tidepool.site.copies.gap import Gap
+from tidepool.site.copies.gates import Gates
 from tidepool.site.copies.holders import Holders
 from tidepool.site.copies.naming import Naming
 from tidepool.site.copies.plan import wanted_copies
@@ -27,12 +28,13 @@ class Keeper:
         self._transfers = transfers
         placement, surplus = HolderPlacement(state), Surplus(state)
         self.gap = Gap(state, transfers, surplus)
+        self.first_saves = Gates(state, state.tuning.least_first_saves, adds_to_backlog=True)
         self._naming = Naming(state, surplus)
         self._holders = Holders(state, placement, pacer, transfers)
         self._spares = Spares(state, placement, transfers)
         self.replicas = Replicas(state, transfers, self.gap)
 
-    def save(self, job: Job, capture: Capture, runner: Host) -> bool:
+    def save(self, job: Job, capture: Capture, runner: Host, *, may_wait: bool = False) -> bool:
         """The pass for a job whose capture is to be saved. False if that cannot be done now."""
         state = self._state
         job.save.replicate()
@@ -42,6 +44,10 @@ class Keeper:
         if not is_committing:
             if not state.sources(job, capture.proposal.checkpoint):
                 return False
+            if may_wait and self._waits_at_gate(job, runner):
+                job.save.wait_at_gate()
+                return True
+            job.save.take_turn()
             self._holders.choose(job, runner)
             self._naming.name_repaired(job, runner)
         self.close_gap(job, runner)
@@ -62,7 +68,24 @@ class Keeper:
     def close_gap(self, job: Job, runner: Host | None, refreshed: Host | None = None) -> None:
         self.gap.close(job, wanted_copies(self._state, job, runner, refreshed), runner)
 
+    def follow_gate(self, job: Job) -> None:
+        """After each look. Only a first save that is waiting or on its way keeps others back."""
+        save, gates = job.save, self.first_saves
+        is_wanted = save.phase is SavePhase.REPLICATING and not job.record.saved
+        if not gates.link_of(job) or (is_wanted and job.changing):
+            return
+        if not (is_wanted and (save.is_at_gate if gates.holds_back(job) else self.to_holders(job))):
+            gates.leave(job)
+            save.leave_gate()
+
+    def may_grow_old(self, job: Job) -> bool:
+        """Of a first save: its turn is far off, or its copy so brief that a delta will soon follow."""
+        gates = self.first_saves
+        link = gates.link_of(job)
+        return link is not None and (gates.holds_back(job) or gates.is_brief(link, job.size))
+
     def forget(self, job: Job) -> None:
+        self.first_saves.leave(job)
         self.replicas.forget(job)
         self._holders.forget(job)
 
@@ -85,6 +108,8 @@ class Keeper:
         """Whether the capture to be saved waits for a link, and has yet to set out for any holder."""
         if job.save.capture is None or job.save.phase is not SavePhase.REPLICATING:
             return False
+        if job.save.is_at_gate:
+            return True
         checkpoint = job.save.capture.proposal.checkpoint
         ours = [each for each in self.to_holders(job) if each.checkpoint == checkpoint]
         has_arrived = any(host.can_send(job.id, checkpoint) for host in job.save.holders)
@@ -99,3 +124,8 @@ class Keeper:
         for shipment in list(self._transfers.of(job).values()):
             if job.save.capture and shipment.checkpoint == job.save.capture.proposal.checkpoint:
                 self._transfers.cancel(shipment)
+
+    def _waits_at_gate(self, job: Job, runner: Host) -> bool:
+        if not (job.record.saved or job.save.has_had_turn or self.first_saves.link_of(job)):
+            self.first_saves.join(job, runner.lab.link.outward, job.save.safe_at)
+        return self.first_saves.holds_back(job)

@@ -59,7 +59,7 @@ def wanted_copies(
     plan: list[Wanted] = []
     if save.capture and save.draft_peer and not state.health.avoids(job, save.draft_peer):
         plan.append(_draft(state, job, save.capture, save.draft_peer))
-    if save.capture and runner and save.phase is SavePhase.REPLICATING:
+    if save.capture and runner and save.phase is SavePhase.REPLICATING and not save.is_at_gate:
         plan += _holders_of_capture(state, job, save.capture, runner)
     if saved and not save.to_be_saved:
         if (found := state.holders(job, saved)) and not state.detector.is_in_grace():

@@ -100,6 +100,8 @@ class SaveState:
         self.saved_at = -inf
         self.asked: Asked | None = None
         self.wanted_since: float | None = None  # when the next save was first begun, with whichever capture
+        self.is_at_gate = False  # it waits to choose the holders of its first save: see gates.py
+        self.has_had_turn = False  # to choose them
         self.has_runner_gone = False
         self.held_back = Stopwatch()  # since then, for its captures, when it could have run from its save
         self.forgone: set[Checkpoint] = set()  # of those, since doing their work again is quicker
@@ -179,6 +181,7 @@ class SaveState:
         self.runner_is_well()
         self.held_back = held_back if is_lower else self.held_back
         self.draft = self.earlier_draft = self.latest = None
+        self.is_at_gate = self.has_had_turn = False
         self._go("runner_changed")
 
     def _go(self, transition: str, capture: Capture | None = None) -> None:
@@ -216,6 +219,15 @@ class SaveState:
 
     def want(self, now: float) -> None:
         self.wanted_since = self.wanted_since or now
+
+    def wait_at_gate(self) -> None:
+        self.is_at_gate = True
+
+    def leave_gate(self) -> None:
+        self.is_at_gate = False
+
+    def take_turn(self) -> None:
+        self.is_at_gate, self.has_had_turn = False, True
 
     def shelve(self) -> None:
         """A newer capture may take the place of the one in hand."""

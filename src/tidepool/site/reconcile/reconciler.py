@@ -1,5 +1,7 @@
 """The one function that decides about a job. It is called whenever anything about the job changes."""
 
+from math import inf
+
 from tidepool.model.host_messages import Ask, TransferFailed, TransferFault
 from tidepool.model.job import FINAL_STATES, JobState
 from tidepool.model.site_messages import CatchUp
@@ -44,7 +46,7 @@ class Reconciler:
     def reconcile(self, job: Job) -> float:
         """Take the next steps. Returns when to be called again, should nothing happen before."""
         clock = self._state.clock
-        clock.deadline = clock.now + self._state.tuning.revisit_seconds
+        job.deadline, clock.deadline = inf, clock.now + self._state.tuning.revisit_seconds
         self._transfers.tidy(job)
         if not job.changing and clock.reached(job.rest_until):  # one change to the record at a time
             if _is_ahead(job) and not self._state.is_alone:
@@ -53,11 +55,13 @@ class Reconciler:
             elif job.to_be_held and not self._state.is_alone:
                 if not (self._running.saves_before_hold(job, job.to_be_held.since) or job.changing):
                     self._state.change(job, job.to_be_held.hold)
+                self._keeper.follow_gate(job)
                 return clock.deadline
             elif not self._state.is_alone:
                 self.exports.step(job)
             if not job.changing:
                 self._step(job)
+        self._keeper.follow_gate(job)
         return clock.deadline
 
     def transfer_failed(self, job: Job, reporter: Host, failure: TransferFailed) -> None:
