@@ -291,3 +291,18 @@ def test_the_only_lab_that_suits_a_job_is_not_shunned_for_minutes():
 def test_a_job_that_cannot_start_uses_its_retries_without_ever_longer_waits():
     pool = Pool(lab("north-a", 2))
     pool.until_state(pool.submit(Program(starts=False), retries=10), "failed", 120)
+
+
+def test_a_job_soon_finds_the_one_sound_host_of_a_broken_lab():
+    lab = [Desktop(f"north-z{number}", "north", "north-z") for number in range(20)]
+    pool = Pool((*grid("north", 2, 1), *lab))
+    machines = [pool.machines[each.name] for each in lab]
+    for machine in machines:
+        machine.lend(False)
+    pool.run(1)
+    for _ in range(2):
+        pool.until_state(pool.submit(), "running")
+    for machine in machines:
+        machine.trouble, machine.has_been_broken = None if machine is machines[0] else Cause.HOST_FAULT, True
+        machine.lend(True)
+    pool.until_state(pool.submit(), "running", 60)

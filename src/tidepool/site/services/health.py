@@ -168,11 +168,18 @@ class Health:
     # Where a job should not go
 
     def avoids(self, job: Job, host: Host) -> bool:
-        known = self._jobs.get(job.id)
-        return (
-            known is not None
-            and max(known.until.get(host, -inf), known.until.get(host.lab, -inf)) > self._clock.now
+        known, now = self._jobs.get(job.id), self._clock.now
+        return known is not None and (
+            known.until.get(host, -inf) > now
+            or (known.until.get(host.lab, -inf) > now and not self._may_be_sound(host, known))
         )
+
+    def _may_be_sound(self, host: Host, known: _JobHealth) -> bool:
+        """A host that admits a fault says nothing of its neighbours, and each is quickly tried once."""
+        if host in self._hosts or host in known.failures or host.lab not in known.counts:
+            return False
+        there = (each for each in known.failures.values() if each.host.lab is host.lab)
+        return all(each.outcome.cause is Cause.HOST_FAULT for each in there)
 
     def note_failed_restores(self, job: Job) -> None:
         """Call it when the job gets a runner, whose first save will take them out of the record."""
