@@ -26,6 +26,7 @@ On 0.6.0, 21 of seeds 0 to 199 broke rule 17. With the check of `status` on, 36 
 
 - The first check of `status` failed with no fault at all. It had compared the leader's memory with the ledger, which is one write behind.
 - A job that saves itself was blamed for a reclaim, which kills it by design.
+- A trial beside an instance that runs on under another controller was blamed at its start. Nothing is lost unless that instance is ended, so [it is judged then](bugs/11301-work-is-still-repeated.md#the-checks-fault-two-controllers).
 - A cut-off controller may start a trial from a save that has been overtaken. That can never be adopted, so it repeats nothing.
 
 ## Not done

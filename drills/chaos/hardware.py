@@ -17,6 +17,7 @@ class Hardware:
         self.disk = Disk()
         self.in_memory: dict[Key, State] = {}
         self.port: object = None  # what answers its peers, while its agent runs
+        self.controller = ""  # that last served it
         self.is_dialable = desktop.dialable
         self.is_lent = True
         self.is_revoked = False

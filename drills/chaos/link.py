@@ -68,6 +68,7 @@ class Link:
         if replaced:
             replaced.end.abort()
         self._latest, self._suggested = visit.end.peer.process.node, ()
+        self._agent.machine.controller = self._latest
         self._end_search()
         self.review()
 

@@ -82,6 +82,8 @@ class WorkAccount:
         """Its host removes it, or leaves in good order."""
         if run in self._runs[run.job]:
             self._runs[run.job].remove(run)
+            if run.doubled_by and run.doubled_by.is_executing:
+                self._account_for_loss_to(run.doubled_by, run)
             if not self._is_captured(run):
                 self._discard(Work(run, run.machine, run.lines))
 
@@ -114,6 +116,10 @@ class WorkAccount:
 
     def _account_for(self, run: Run) -> None:
         now, since = self._world.clock.now, self._ordered_at[run]
+        apart = [each for each in self._runs[run.job] if _runs_apart(each, run)]
+        for other in apart:
+            other.doubled_by = run
+        living = max((len(each.lines) for each in apart), default=0)
         passed_over = [
             Discard(each, now, now - each.run.stepped_at, self._why_not_from(each, since, run.machine))
             for each in self._existing(run.job)
@@ -122,7 +128,7 @@ class WorkAccount:
         for each in self._discards.pop(run.job, []) + passed_over:
             work = each.work
             steps = len(work.lines) - len(run.lines)
-            is_ahead = steps > 0 and work.lines[: len(run.lines)] == run.lines
+            is_ahead = steps > 0 and work.lines[: len(run.lines)] == run.lines and len(work.lines) > living
             if is_ahead and (work.run, len(work.lines)) not in self._settled:
                 seconds = steps * run.program.step_seconds
                 is_quicker = seconds <= max(each.stood_seconds, self._seconds_to_fetch(work, run.machine))
@@ -134,9 +140,17 @@ class WorkAccount:
                     f"work was repeated: {reason or 'with no reason'}", run.job, steps, str(work)
                 )
         for each in passed_over:
-            if len(each.work.lines) > len(run.lines):
+            if len(each.work.lines) > max(len(run.lines), living):
                 self._settled.add((each.work.run, len(each.work.lines)))
                 each.work.run.outrun_by = run
+
+    def _account_for_loss_to(self, double: Run, run: Run) -> None:
+        work = Work(run, run.machine, run.lines)
+        seconds = (len(run.lines) - len(double.lines)) * run.program.step_seconds
+        is_quicker = seconds <= self._seconds_to_fetch(work, double.machine)
+        has_reason = is_quicker or self._why_not_from(work, self._world.clock.now)
+        how = f"{run.job} repeats {seconds:.0f} s, with no reason: {work} had that work, and gave way"
+        self._require(has_reason or not self.is_binding, PROMISE, how)
 
     def _existing(self, job: JobId) -> Iterator[Work]:
         for run in self._runs[job]:
@@ -216,6 +230,13 @@ class WorkAccount:
         rates = [plan.share * lab.link for plan in plans for lab in plan.labs]
         rates += [plan.share * plan.uplink for plan in plans if is_far]
         return LINK_CROSSINGS * work.run.program.size / min(rates, default=inf)
+
+
+def _runs_apart(run: Run, start: Run) -> bool:
+    """While a campus changes controllers, each takes the other's hosts for silent. Nothing is lost yet."""
+    here, there = run.machine, start.machine
+    is_split = here.desktop.campus == there.desktop.campus and here.controller != there.controller
+    return is_split and run.is_executing
 
 
 def _copy_on(machine: Hardware, key: Key) -> State | None:

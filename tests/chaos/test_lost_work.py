@@ -65,6 +65,22 @@ def test_the_account_objects_when_a_rule_is_taken_out(monkeypatch, story, mutant
         story(lambda: mutant(monkeypatch.setattr))
 
 
+@pytest.mark.parametrize(("controller", "when"), [("north-site", "is still there"), ("another", "gave way")])
+def test_a_runner_under_another_controller_is_accounted_for_when_it_is_ended(monkeypatch, controller, when):
+    pool = strict_pool()
+    job = pool.saved_job(checkpoint_every=500.0)
+    pool.run(300)
+    runner = pool.runner(job)
+    runner.controller = controller
+    campus = pool.controllers["north-site"].core._campuses["north"]
+    with pytest.raises(Broken, match=when):
+        with monkeypatch.context() as patch:
+            patch.setattr(campus, "host_heard_again", lambda *_: None)
+            campus.host_silent(campus.host(runner.node), campus.state.clock.now, campus.state.clock.now)
+            pool.until(lambda: pool.status(job).epoch > 1, 200)
+        pool.run(10)
+
+
 def test_a_status_that_leaves_a_trials_work_out_is_caught(monkeypatch):
     status = Reports.status
 
