@@ -1,14 +1,31 @@
 # 11301: some work is still repeated with no reason
 
-State: open. It costs time, and no answer.
+State: open in one of its three kinds. It costs time, and no answer.
 
-**Found by** [the account of work](../accounting-for-work.md), with `python -m drills.chaos --long-jobs`. On 0.6.0, 21 of 200 seeds broke rule 17. After the fixes, 4 of seeds 2000 to 2239 did, and 3 of 141007000 to 141007119.
+**Found by** [the account of work](../accounting-for-work.md), with `python -m drills.chaos --long-jobs`. On 0.6.0, 21 of 200 seeds broke rule 17. On ffeccf1d, 4 of seeds 2000 to 2239 did, and 3 of 141007000 to 141007119.
 
-| Seed | What was seen |
-|---|---|
-| 2133 | A holder has a capture whose proposal only a replaced controller knew, and the runner loses power. Naming each such capture as a draft would cost a write for each save. |
-| 2031 | A host that shuts down takes the only draft with it, while its controller is new. |
-| 2047 | A trial starts from the inputs while the draft's host is off. |
-| 2151, 141007042, 141007070, 141007074 | Not traced. In the last three the further work was still there at the start, so some may be the check's fault. |
+## Fixed: the only keeper of a waiting job's work left with it
+
+In seeds 2031, 2047 and 141007070 a lost job waited for a slot, and one host had its furthest capture. That host then shut down, or rebooted in an erased lab. The job went back 300 to 370 s, twice to its inputs.
+
+**Cause.** A controller asked only a job's own runner to stay. A peer stayed only if its record of the job, which is seldom news, said that it was not running. And without a broker nothing sent the capture on.
+
+**Fix.** A host that will not bring its disk back stays two seconds if it has any unsaved capture, and then for as long as it is asked. If all the keepers of a lost job's furthest work are going for good, the controller sends it to another host and asks them to stay.
+An erased one also waits for hosts that are restarting.
+
+**Cost.** Such a stop takes two seconds more. A host of 0.6.0 leaves as before. Tests: `tests/site/test_site_hand_offs.py`.
+
+## The check's fault: two controllers
+
+In seeds 2151, 141007042, 141007074, 157007046, 157007070 and 157007105 a campus was changing controllers after a cut. One took a host that was with the other for silent, and started a trial beside its instance, which ran on. Such a trial is dropped when the two meet, and costs only its slot.
+
+The account now judges that instance when the pool ends it, and objects if a trial with less work is then running. `tests/chaos/test_lost_work.py` shows that it does.
+
+## Open: a capture that only a replaced controller knew
+
+In seed 2133 one holder has a save in progress, when the runner loses power and the controller is replaced. The holder has the pages, but only those two had the proposal, with its output and receipts. The job goes back one save.
+In seed 157007030 a host parks its job and reboots while its controller is paused. The next controller never hears that it is to come back, and starts a trial from the save.
+
+Naming each such capture as a draft would cost a write for each save. Sending the proposal with each copy would cost none, but changes the peers' protocol and the copy store. Neither was built.
 
 **Test.** An expected failure in `tests/site/test_site_known_limits.py`.

@@ -5,7 +5,7 @@ from tests.chaos.scripted import Pool
 from tests.site.test_site_alone import cut_off
 from tests.site.test_site_drafts import record
 from tests.site.test_site_reboots import AS_GOOD, reboot
-from tidepool.host.core.events import Going
+from tidepool.host.core.events import Going, Welcomed
 from tidepool.model.fleet import CampusPlan, LabPlan
 
 
@@ -53,3 +53,50 @@ def test_an_erased_host_does_not_stay_for_the_parked_trial_of_a_job_that_was_hel
     assert host.agent.core._shares[job].parked
     reboot(pool, host, 20.0)
     pool.until(lambda: host.agent is None, 30)
+
+
+def reboots_with_an_earlier_parked_job(others):
+    only = Desktop("north-e1", "north", "north-e", labels=("gpu",), sees_signals=True)
+    plans = (CampusPlan("north", labs=(LabPlan("north-e", erased=True),)),)
+    pool = Pool((*others, only), plans, imitates_snapshots=True, **AS_GOOD)
+    job, host = pool.submit(labels=("gpu",), checkpoint_every=100.0), pool.machines[only.name]
+    pool.until_state(job, "running")
+    pool.run(50)
+    host.stop_agent(Going.RESTART)
+    pool.until(lambda: host.agent is None)
+    pool.cut([host.node])
+    host.start()
+    pool.run(1)
+    host.agent.tell(Welcomed(True, is_erased=True))
+    reboot(pool, host, 20.0)
+    pool.heal()
+    pool.until(lambda: len(pool.starts(job)) == 2, 120)
+    return pool.starts(job)
+
+
+def test_an_erased_host_hands_over_what_an_earlier_run_of_its_agent_parked():
+    first, second = reboots_with_an_earlier_parked_job(grid("north", 3, 1))
+    assert second.began_with == first.lines
+
+
+def test_it_does_not_stay_for_that_if_no_two_labs_could_ever_hold_it():
+    assert reboots_with_an_earlier_parked_job(grid("north", 1, 2))[1].origin is None
+
+
+def test_no_trial_is_started_only_to_be_dropped_for_a_revoked_host():
+    pool = Pool(grid("north", 6, 1), imitates_snapshots=True)
+    job = pool.saved_job(checkpoint_every=100.0)
+    pool.run(60)
+    (first := pool.runner(job)).power_off()
+    pool.until(lambda: len(pool.starts(job)) == 2)
+    pool.run(10)
+    trial = pool.starts(job)[1]
+    assert trial.origin == record(pool, job).checkpoint
+    trial.machine.stop_agent(Going.RESTART)
+    pool.until(lambda: trial.machine.agent is None)
+    pool.call(lambda core: core.members.revoke(first.node))
+    first.is_revoked = True
+    trial.machine.start()
+    pool.until(lambda: record(pool, job).epoch > trial.epoch, 60)
+    pool.run(5)
+    assert len(pool.starts(job)) == 3

@@ -13,6 +13,7 @@ from tidepool.model.host_messages import Stay
 from tidepool.model.ids import JobId
 
 LEAVING_SECONDS = 20.0  # for which it waits for a job's next step
+ASKING_SECONDS = 2.0  # in which a controller can ask it to stay for another host's draft
 LONGEST_LEAVING_SECONDS = 600.0
 LONGEST_STAY_SECONDS = 1200.0  # in an erased lab. systemd forces a reboot after half an hour.
 
@@ -69,7 +70,14 @@ class Departure:
         if any(not (self.resumes_here and copies.is_on_disk(each)) for each in share.unsaved_on_their_way):
             return True
         has_directory = instance is not None and instance.allotment.has_directory
-        if now < self._asked_until and (has_directory or share.has_lost_jobs_work):
+        if now < self._asked_until and (has_directory or share.has_unsaved_copy):
+            return True
+        if (
+            is_heard
+            and now < self._began + ASKING_SECONDS
+            and share.has_unsaved_copy
+            and not self.resumes_here
+        ):
             return True
         # Otherwise the controller is given a while to ask for what is here.
         if instance and instance.is_being_captured and is_heard and has_vault and not self.resumes_here:

@@ -54,6 +54,14 @@ class Share:
         return is_parked or (has_draft and line.state is not JobState.RUNNING)
 
     @property
+    def has_unsaved_copy(self) -> bool:
+        """Only a controller knows whether the job's runner is still there to make another."""
+        line = self._line
+        return any(
+            not (line and (each == line.checkpoint or line.has_outlived(each))) for each in self.copies.kept
+        )
+
+    @property
     def unsaved_on_their_way(self) -> list[Checkpoint]:
         """The job's drafts and last captures that it is sending."""
         last = self.instance.save.latest if self.instance else None

@@ -11,6 +11,7 @@ from typing import NamedTuple
 
 from tidepool.model.host_messages import InstanceReport
 from tidepool.model.job import Cause, Proposal
+from tidepool.model.line import left_out, placements_of
 from tidepool.site.copies.facts import awaits_base, can_be_sent
 from tidepool.site.copies.keeper import Keeper
 from tidepool.site.copies.save import Capture
@@ -38,8 +39,8 @@ class Origin(NamedTuple):
 
 def origins_of(state: CampusState, keeper: Keeper, job: Job, lost: Host) -> list[Origin]:
     """What the top of the job's line has left, the furthest first. The saved checkpoint comes after them."""
-    if lost.is_revoked or len(list(islice(_other_labs(state, job, lost), 2))) < 2:  # it would never count
-        return []
+    if has_revoked_host(state, job) or len(list(islice(_other_labs(state, job, lost), 2))) < 2:
+        return []  # it would never count
     if job.record.saved and job.record.saved.end:
         return []
     instance = job.instance_of(job.record.runner, lost) if job.record.runner else None
@@ -56,6 +57,12 @@ def origins_of(state: CampusState, keeper: Keeper, job: Job, lost: Host) -> list
         and not disk_that_no_host_lends(job, capture.proposal, state)
     ]
     return sorted(origins, key=lambda each: -each.capture.proposal.checkpoint.number)
+
+
+def has_revoked_host(state: CampusState, job: Job) -> bool:
+    """In its line. No ledger then adopts a trial that started from a draft."""
+    line = (*placements_of(job.recorded), *left_out(job.recorded))
+    return any(host.is_revoked for host in state.named(each.host for each in line))
 
 
 def _weighed(state: CampusState, keeper: Keeper, job: Job, capture: Capture, lost: Host) -> Origin:

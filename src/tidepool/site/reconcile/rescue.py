@@ -14,6 +14,7 @@ from tidepool.site.job import Job, RunPhase
 from tidepool.site.reconcile import reasons
 from tidepool.site.reconcile.candidates import Candidates
 from tidepool.site.reconcile.restoring import Restoring
+from tidepool.site.reconcile.returns import Returns
 from tidepool.site.services.detector import Verdict
 from tidepool.site.state import CampusState
 
@@ -39,12 +40,18 @@ def resumes_after(job: Job, ending: Ending | None) -> Resumes:
 
 class Rescue:
     def __init__(
-        self, state: CampusState, keeper: Keeper, candidates: Candidates, restoring: Restoring
+        self,
+        state: CampusState,
+        keeper: Keeper,
+        candidates: Candidates,
+        restoring: Restoring,
+        returns: Returns,
     ) -> None:
         self._state = state
         self._keeper = keeper
         self._candidates = candidates
         self._restoring = restoring
+        self._returns = returns
 
     def keeps_work(self, job: Job, lost: Host, resumes: Resumes, *, is_dead: bool) -> bool:
         """False once there is nothing to keep but the saved checkpoint."""
@@ -59,6 +66,7 @@ class Rescue:
             may_resume = self._may_resume(job, resumes, needs_trial=state.is_alone or not is_savable)
             if may_resume and restoring.resume(job, lost, origin, is_dead=is_dead):
                 self._hold_back(job, is_so=True)
+                self._returns.see_off_keepers(job, origin.capture)
                 return True
             if not (may_resume or is_savable or state.is_alone):
                 continue
@@ -66,6 +74,7 @@ class Rescue:
             if origin.is_worth_reaching or not could_go_back:
                 self._hold_back(job, is_so=could_go_back)
                 self._await(job, lost, origin, may_resume)
+                self._returns.see_off_keepers(job, origin.capture)
                 return True
             job.save.forgo(origin.capture)
         self._give_up(job)

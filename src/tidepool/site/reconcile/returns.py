@@ -18,6 +18,8 @@ from tidepool.site.copies.origins import left_behind
 from tidepool.site.copies.save import Capture, SavePhase
 from tidepool.site.fleet import Host
 from tidepool.site.job import Job
+from tidepool.site.placement.draft_peers import far_peer
+from tidepool.site.placement.places import takes_copy
 from tidepool.site.state import CampusState
 
 STAY_SECONDS = 10.0  # at a time
@@ -32,9 +34,11 @@ def parked_on(job: Job, runner: Host, epoch: int = 0) -> Parked | None:
     `epoch` names an instance below the top of the job's line instead.
     """
     holding, record = runner.holdings.get(job.id), seen_by(job.recorded, epoch) if epoch else job.record
-    parked = holding.parked if holding and not (runner.is_revoked or runner.is_erased_now) else None
-    if parked is None or parked.checkpoint.epoch != record.epoch:
+    parked = holding.parked if holding and not runner.is_revoked else None
+    if holding is None or parked is None or parked.checkpoint.epoch != record.epoch:
         return None
+    if runner.is_erased_now and (holding.instance or not runner.in_touch):
+        return None  # it stays only for one that an earlier run of its agent has parked
     has_ended = record.saved is not None and record.saved.end is not None
     is_to_come = parked.checkpoint.number >= record.next_number and not has_ended
     return parked if is_to_come or parked.checkpoint in record.drafts else None
@@ -68,6 +72,21 @@ class Returns:
             why = f"Waiting for {awaited.name}, which is restarting and has its latest work."
             self._state.note(job, JobState.RESTORING, Reason.HOST_RESTARTS, why)
         return awaited is not None
+
+    def see_off_keepers(self, job: Job, capture: Capture) -> None:
+        """Of a lost job's furthest work. If all of them are going for good, another host gets it first."""
+        state = self._state
+        keepers = state.sources(job, capture.proposal.checkpoint)
+        if not keepers or any(host.back_in or not host.is_leaving for host in keepers):
+            return
+        is_sent = bool(job.run.candidate or self._keeper.to_holders(job))
+        if not is_sent:
+            heir = job.save.neighbour
+            if not (heir and takes_copy(state, job, heir, keepers[0])):
+                job.save.set_neighbour(heir := far_peer(state, job, keepers[0]))
+            is_sent = heir is not None and self._keeper.gap.bring_origin(job, capture, heir)
+        if is_sent or (any(host.is_erased_now for host in keepers) and state.detector.is_any_due()):
+            self._ask_to_stay(job, *keepers)
 
     def _sees_off(self, job: Job, runner: Host, instance: InstanceReport) -> bool:
         state, holders = self._state, job.save.holders
@@ -114,11 +133,13 @@ class Returns:
             for link in job.way_to_holders or [each.outward for each in runner.links[:2]]
         )
 
-    def _ask_to_stay(self, job: Job, runner: Host, *, works_on: bool = False) -> None:
+    def _ask_to_stay(self, job: Job, *hosts: Host, works_on: bool = False) -> None:
         clock, (asked_at, was_working) = self._state.clock, job.run.asked_to_stay
-        if works_on != was_working or clock.reached(asked_at + STAY_SECONDS / 3):
+        is_news = works_on != was_working or any(host.leaves_since > asked_at for host in hosts)
+        if is_news or clock.reached(asked_at + STAY_SECONDS / 3):
             job.run.asked_to_stay = clock.now, works_on
-            self._state.order(runner, Stay(job.id, STAY_SECONDS, runner.is_erased_now, works_on))
+            for host in hosts:
+                self._state.order(host, Stay(job.id, STAY_SECONDS, host.is_erased_now, works_on))
             clock.again_in(STAY_SECONDS / 3)
 
     def _set_aside(self, job: Job) -> None:

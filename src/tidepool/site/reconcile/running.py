@@ -53,7 +53,7 @@ class Running:
         self._keeper = keeper
         self._results = results
         self._returns = Returns(state, keeper)
-        self._rescue = Rescue(state, keeper, candidates, restoring)
+        self._rescue = Rescue(state, keeper, candidates, restoring, self._returns)
         self._trials = Trials(state, saving, restoring, self._rescue)
 
     def step(self, job: Job, placement: Placement, runner: Host) -> None:
@@ -139,7 +139,7 @@ class Running:
             pass  # first, as an end fails any request
         elif instance and ending and (ending.output or not self._goes_untold(job, runner, instance, ending)):
             self._end(job, placement, runner, instance, ending)
-        elif _stays_in_vain(job, runner, instance):
+        elif not state.is_alone and _stays_in_vain(job, runner, instance):
             outcome = Outcome(Cause.LOST, detail=HostReason.SHUTTING_DOWN.words)
             state.change(job, End(placement.epoch, Ending(outcome), 0.0))
         elif not (verdict is not Verdict.UNKNOWN and requests.answer(state, job)):
@@ -309,8 +309,8 @@ class Running:
 
 def _stays_in_vain(job: Job, runner: Host, instance: InstanceReport | None) -> bool:
     """A leaving host stays for a capture, though that has been given up, until the epoch is closed."""
-    is_gone = runner.in_touch and instance is None and not parked_on(job, runner)
-    return is_gone and runner.is_leaving and bool(job.save.forgone) and not job.changing
+    is_in_vain = runner.is_erased_now if parked_on(job, runner) else bool(job.save.forgone)
+    return is_in_vain and runner.in_touch and runner.is_leaving and instance is None and not job.changing
 
 
 def _platform_of_next_save(job: Job, placement: Placement, runner: Host) -> Platform | None:

@@ -8,11 +8,11 @@ from math import inf
 
 from tidepool.model.host_messages import Discard, InstanceReport, Parked, Phase
 from tidepool.model.job import Cause, JobState, Outcome, Placement, Proposal, Trial
-from tidepool.model.line import left_out, placements_of, seen_by, trials_of
+from tidepool.model.line import placements_of, seen_by, trials_of
 from tidepool.model.reasons import HostReason, Reason, host_reason
 from tidepool.model.site_messages import Claim, Note
 from tidepool.site.copies.facts import with_receipts
-from tidepool.site.copies.origins import could_be_saved_from, is_walled_in
+from tidepool.site.copies.origins import could_be_saved_from, has_revoked_host, is_walled_in
 from tidepool.site.copies.saving import Saving, find_draft
 from tidepool.site.fleet import Host
 from tidepool.site.job import Job, RunPhase
@@ -41,7 +41,7 @@ class Trials:
         below = placements_of(job.recorded)[:-1]
         if back := next((each for each in below if self._is_back(job, each)), None):
             self._drop(job, host, f"{back.host} is back.")
-        elif self._is_unsound(job, trial, instance, below):
+        elif self._is_unsound(job, trial, instance):
             self._drop(job, host)
         elif ahead := next((each for each in below if self._has_left_more(job, each)), None):
             self._drop(job, host, f"Later work from {ahead.host} has turned up.")
@@ -90,14 +90,11 @@ class Trials:
             for each in filter(None, left)
         )
 
-    def _is_unsound(
-        self, job: Job, trial: Trial, instance: InstanceReport | None, below: list[Placement]
-    ) -> bool:
+    def _is_unsound(self, job: Job, trial: Trial, instance: InstanceReport | None) -> bool:
         """No ledger would adopt it: an old leader forgot its origin, or it has a revoked host's work."""
         if instance and instance.origin != trial.origin:
             return True
-        hosts = self._state.named(each.host for each in (*below, *left_out(job.recorded)))
-        return trial.origin != job.record.checkpoint and any(host.is_revoked for host in hosts)
+        return trial.origin != job.record.checkpoint and has_revoked_host(self._state, job)
 
     def _silent(self, job: Job, below: list[Placement]) -> list[Host]:
         """The hosts that may yet turn up with later work."""

@@ -1,0 +1,65 @@
+"""A host that goes for good first passes on the only copy of a waiting job's furthest work (rule 19)."""
+
+from drills.chaos.layout import MIB, Desktop, grid
+from tests.chaos.scripted import Pool
+from tests.site.test_site_alone import cut_off
+from tests.site.test_site_drafts import record
+from tests.site.test_site_reboots import AS_GOOD, HEAVY, reboot
+from tidepool.host.core.events import Going
+from tidepool.model.fleet import CampusPlan, LabPlan
+
+RUNNER, SPARE = (Desktop(f"north-{lab}1", "north", f"north-{lab}", labels=("gpu",)) for lab in "de")
+
+
+def with_one_keeper():
+    """Its runner is lost, no other host can run it, and one has its draft."""
+    plans = (CampusPlan("north", daily_writes=100 * MIB),)
+    pool = Pool((*grid("north", 3, 1), RUNNER, SPARE), plans, imitates_snapshots=True, **AS_GOOD)
+    pool.machines[SPARE.name].power_off()
+    pool.run(30)
+    job = pool.saved_job(HEAVY, checkpoint_every=None, labels=("gpu",))
+    pool.until(lambda: pool.status(job).at_risk_seconds > 600 and pool.status(job).draft_age_seconds, 3000)
+    return pool, job
+
+
+def keepers(pool, job):
+    draft = max(key[1].number for each in pool.machines.values() for key in each.in_memory)
+    return [
+        each
+        for each in pool.machines.values()
+        if each.agent and any(key[1].number == draft for key in (*each.in_memory, *each.disk.written))
+    ]
+
+
+def repeated(pool, job):
+    pool.machines[SPARE.name].start()
+    pool.until(lambda: len(pool.starts(job)) == 2, 600)
+    return len(pool.starts(job)[0].lines) - len(pool.starts(job)[1].began_with)
+
+
+def test_in_a_cut_off():
+    pool, job = with_one_keeper()
+    cut_off(pool)
+    pool.run(20)
+    pool.runner(job).power_off()
+    pool.run(20)
+    (keeper,) = keepers(pool, job)
+    keeper.stop_agent()
+    pool.until(lambda: keeper.agent is None)
+    assert repeated(pool, job) < 300
+
+
+def test_an_erased_one_waits_for_the_others_to_restart():
+    pool, job = with_one_keeper()
+    runner, draft = pool.runner(job), record(pool, job).draft
+    (keeper,) = (each for each in keepers(pool, job) if each is not runner)
+    others = [each for each in pool.machines.values() if each.agent and each not in (keeper, runner)]
+    erased = (CampusPlan("north", labs=(LabPlan(keeper.desktop.lab, erased=True),)),)
+    pool.call(lambda core: core.members.apply_plans(erased))
+    for machine in others:
+        reboot(pool, machine, 100.0)
+    runner.power_off()
+    pool.run(6)
+    keeper.stop_agent(Going.REBOOT)
+    pool.until(lambda: keeper.agent is None, 300)
+    assert any((job, draft) in (*each.in_memory, *each.disk.written) for each in others)
