@@ -15,8 +15,9 @@ Independent testing at the stated limits found three such requests: [10502](bugs
 | cancel 2: 1,000,000 jobs and a child | 0.052 | 0.001 |
 | rerun 2: the same | 5.341 | 0.078 |
 | release: 100,000 jobs that each have a record | 1.785 | 0.247 |
-| edit --memory: 100,000 jobs that each have a record | 2.326 | 0.217 |
-| edit --priority: 100,000 jobs that each have a record | 1.847 | 1.827 |
+| edit --memory: 100,000 jobs that each have a record | 2.326 | 0.146 |
+| edit --priority: 100,000 jobs that each have a record | 1.847 | 0.096 |
+| edit --max-running: the same | Not run | 0.133 |
 | hold: 100,000 jobs that each have a record | 1.765 | 0.075 |
 | cancel: 100,000 jobs that each have a record | 1.281 | 0.134 |
 | rerun: 100,000 jobs that each have a record | 0.263 | 0.085 |
@@ -42,8 +43,13 @@ It now takes 1,000 records for each commit. What could go wrong meanwhile, and w
 | A second change overtakes the first | It is answered `unavailable`, and clients repeat that. |
 | `status` shows half of it to the one who asked | The answer waits for the last slice, for up to 20 s. |
 
+## Places in the queue
+
+A job's place follows from its submission, so a new priority or `max_running`, or the end of a wait for parents, moved every place at once. Now each waiting job remembers the submission that gave it its place, until it *catches up*: in its slice, or just before anything else changes it.
+The owner gets no turn meanwhile. Nothing is written, since a new leader lines every job up afresh. An array's old `max_running` keeps its own list of places until that is empty: with one list, each move would have shown or hidden them all.
+A failed parent holds its child's records in slices too, and its rerun lets them go likewise.
+
 ## Not yet bounded
 
-- A new priority or `max_running`, and the end of a wait for parents, move every queued record's place in one step.
 - The first step still reads each record once, and changes every job that has a slot: about 20 µs each.
 - A dispatch looks at each of a user's 1,000 kinds for each job, and the controller's scans and the collection of garbage were not touched.

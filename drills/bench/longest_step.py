@@ -76,6 +76,8 @@ def changes(leader: Leader) -> None:
         ("release", partial(core.control.release, USER, array)),
         ("edit --memory", partial(core.editor.edit, USER, array, EditRequest(memory=1 << 30))),
         ("edit --priority", partial(core.editor.edit, USER, array, EditRequest(priority=1))),
+        ("edit --max-running", partial(core.editor.edit, USER, array, EditRequest(max_running=10))),
+        ("edit --max-running 0", partial(core.editor.edit, USER, array, EditRequest(max_running=0))),
         ("hold", partial(core.control.hold, USER, array)),
         ("cancel", partial(core.control.cancel, USER, array)),
         ("rerun", partial(core.admission.rerun, USER, array, RerunRequest())),

@@ -1,15 +1,17 @@
 """No request holds the leader up, whatever its size (rule 21). Steps are counted in lines, and not timed."""
 
+import random
 import sys
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
+from functools import partial
 
 import pytest
 from msgspec.structs import replace
 
-from tests.broker_core.harness import OFFER, Pool, refused
+from tests.broker_core.harness import OFFER, Pool, build, refused
 from tidepool.broker.core.jobs import long_changes
 from tidepool.model import limits
-from tidepool.model.errors import Code
+from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.spec import FEATURES, GIB, Excerpt, JobSpec
 from tidepool.model.views import EditRequest, ReleaseRequest, RerunRequest, SubmitRequest
 
@@ -158,12 +160,63 @@ def test_held_jobs_cannot_bring_more_sizes_into_the_queue(pool, monkeypatch):
     assert control.release("ada", array, ReleaseRequest(memory=2 * GIB)).jobs == 9
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="10502: a new priority moves every place at once"
-)
-def test_a_new_priority_goes_through_many_records_in_slices(pool, monkeypatch):
-    array = held_one_by_one(pool, 900)
+@pytest.mark.parametrize("edit", [{"priority": 1}, {"max_running": 500}, {"max_running": 0}], ids=str)
+def test_new_turns_go_through_many_records_in_slices(pool, monkeypatch, edit):
+    array = held_one_by_one(pool, 900, max_running=3 if "max_running" in edit else None)
     pool.core.control.release("ada", array)
     monkeypatch.setattr(long_changes, "SLICE_RECORDS", 10)
     with at_most(30_000):
-        pool.core.editor.edit("ada", array, EditRequest(priority=1))
+        pool.core.editor.edit("ada", array, EditRequest(**edit))
+    while pool.core._jobs._queue.resting:
+        with at_most(30_000):
+            pool.flush()
+    pool.checking = True
+    assert pool.open("north", 2) == [f"{array}.0", f"{array}.1"]
+
+
+def test_a_failed_parent_holds_its_childs_records_in_slices(pool, monkeypatch):
+    parent = pool.submit()
+    array = held_one_by_one(pool, 45, after=(parent,))
+    pool.core.control.release("ada", array)
+    pool.flush()
+    monkeypatch.setattr(long_changes, "SLICE_RECORDS", 10)
+
+    def counts_after_each_commit(state):
+        return [(pool.flush(), pool.status(array).counts.get(state))[1] for _ in range(5)]
+
+    pool.core.control.cancel("ada", parent)
+    assert counts_after_each_commit("held") == [10, 20, 30, 40, 45]
+    pool.core.admission.rerun("ada", parent, RerunRequest())
+    assert counts_after_each_commit("queued") == [10, 20, 30, 40, 45]
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_places_are_right_whatever_changes_while_they_move(pool, monkeypatch, seed):
+    chance, core, parent = random.Random(seed), pool.core, pool.running()
+    array = held_one_by_one(pool, 60, after=(parent,), max_running=chance.choice([None, 2, 30]))
+    for task in chance.sample(range(60), 40):
+        core.control.release("ada", f"{array}.{task}")
+    monkeypatch.setattr(long_changes, "SLICE_RECORDS", 3)
+    ends_at = chance.randrange(100)
+    for step in range(100):
+        task = f"{array}.{chance.randrange(60)}"
+        turns = EditRequest(priority=chance.randrange(3), max_running=chance.choice([0, 1, 20]))
+        with suppress(TidepoolError):
+            chance.choice(
+                [
+                    partial(core.editor.edit, "ada", array, turns),
+                    partial(core.editor.edit, "ada", task, EditRequest(priority=5)),
+                    *(
+                        partial(getattr(core.control, verb), "ada", task)
+                        for verb in ("hold", "release", "cancel")
+                    ),
+                ]
+            )()
+        if step == ends_at:
+            assert not pool.end(parent)
+        pool.open("north", 1)
+    while core._jobs._queue.resting:
+        pool.flush()
+    pool.checking = True
+    pool.flush()
+    assert core._jobs.portfolios["ada"].waiting == build(pool.ledger)._jobs.portfolios["ada"].waiting

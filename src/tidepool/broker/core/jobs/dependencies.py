@@ -10,7 +10,7 @@ from itertools import islice
 
 from msgspec.structs import replace
 
-from tidepool.broker.core.jobs import transitions
+from tidepool.broker.core.jobs import long_changes, transitions
 from tidepool.broker.core.jobs.family import Family
 from tidepool.broker.core.jobs.parents import Parent, ParentIndex
 from tidepool.broker.core.jobs.records import Jobs
@@ -176,12 +176,18 @@ class Dependencies:
             self._to_review.update(self._children.get(name, ()))
         self._changed_parents.clear()
         for number in list(islice(self._to_review, REVIEWS_AT_ONCE)):
+            is_done = True
             if number in self._needs and (child := self._jobs.numbered(number)).submission.is_waiting:
-                self._review(child, [self._parents[name] for name in self._needs[number]])
+                is_done = self._review(child, [self._parents[name] for name in self._needs[number]])
             del self._to_review[number]
+            if not is_done:  # the others come first
+                self._to_review[number] = None
+                return
 
-    def _review(self, child: Family, parents: list[Parent]) -> None:
-        self._hold_for(child, next((parent.failed for parent in parents if parent.failed), None))
+    def _review(self, child: Family, parents: list[Parent]) -> bool:
+        """False if more than a slice of its records had to change (rule 21)."""
+        if not self._hold_for(child, next((parent.failed for parent in parents if parent.failed), None)):
+            return False
         child.awaited = next((parent.name for parent in parents if not parent.has_succeeded()), "")
         if not child.awaited:
             gathered = {name: self._parents[name].gathered for name in child.submission.spec.read_jobs}
@@ -190,15 +196,16 @@ class Dependencies:
             self._jobs.amend(
                 child, replace(child.submission, is_waiting=False, gathered=gathered, since_epoch=since)
             )
+        return True
 
-    def _hold_for(self, child: Family, failed: JobId | None) -> None:
+    def _hold_for(self, child: Family, failed: JobId | None) -> bool:
         """With None, it lets go of what it has held. Its owner's holds stay."""
         submission = child.submission
         if submission.held_for != failed and (submission.held_for or submission.rest is JobState.QUEUED):
             self._outbox.boundary()
             rest = JobState.HELD if failed else JobState.QUEUED
             self._jobs.amend(child, replace(submission, rest=rest, held_for=failed))
-        reason = transitions.dependency_failed(failed) if failed else ""
+        reason, left = transitions.dependency_failed(failed) if failed else "", long_changes.SLICE_RECORDS
         for old in [each for each in child.records.values() if isinstance(each, JobRecord)]:
             is_held = old.reason_code == Reason.DEPENDENCY_FAILED
             if failed and (old.state is JobState.QUEUED or (is_held and old.reason != reason)):
@@ -209,6 +216,9 @@ class Dependencies:
                 continue
             self._outbox.boundary()
             self._jobs.put(child, old, new)
+            if not (left := left - 1):
+                return False
+        return True
 
     def _note_change(self, family: Family, ended: Sequence[int]) -> None:
         for name in self._index.of(family.number, ended) if ended else ():

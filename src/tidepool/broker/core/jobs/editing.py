@@ -6,6 +6,7 @@ An array's records may take many batches. The first write says what is under way
 
 from collections import Counter
 from collections.abc import Iterable
+from functools import cache, partial
 
 from msgspec.structs import asdict, replace
 
@@ -55,7 +56,10 @@ class Editor:
         if record and _has_ended(record) and request.time_limit is not None:
             raise _conflict(f"{job} has ended, and only its results are still on their way")
         self._old_brokers.require_none("An edit")
-        self._check(family, [record] if record else self._jobs.examples(family), request)
+        if replace(request, priority=None, max_running=None) == EditRequest():
+            self._check(family, (), request)
+        else:
+            self._check(family, [record] if record else self._jobs.examples(family), request)
         answer = Affected(job, count)
         self._outbox.boundary()
         if record and is_task:
@@ -108,17 +112,17 @@ class Editor:
                 raise _invalid(f"Its files take {format_size(size)}, so it needs at least that much disk.")
         sizes: set[Resources] = set()
         in_line: Counter[Resources] = Counter()  # as they are now
+        edit, is_waiting = cache(partial(edited, edit=request)), family.submission.is_waiting
         for record in records:
-            needs, time_limit = edited(record.needs, record.time_limit, request)
-            if (needs, time_limit) != (record.needs, record.time_limit):
+            needs, time_limit = edit(record.needs, record.time_limit)
+            if (record.runner or record.trial) and (needs, time_limit) != (record.needs, record.time_limit):
                 self._require_heeded(record)
             if needs != record.needs:
                 sizes.add(needs)
-                if record.state is JobState.QUEUED or (
-                    family.submission.is_waiting and record.state is JobState.HELD
-                ):
+                if record.state is JobState.QUEUED or (is_waiting and record.state is JobState.HELD):
                     in_line[record.needs] += 1
-                self._check_size(record, needs)
+                if record.use:
+                    _check_size(record, record.use, needs)
             if time_limit and time_limit != record.time_limit and time_limit <= (ran := self._ran(record)):
                 raise _conflict(f"{record.id} has already run for {format_duration(round(ran))}")
         for needs in sizes:
@@ -126,15 +130,6 @@ class Editor:
         joining = {family.demand(edited(needs, None, request)[0]) for needs in in_line}
         leaving = Counter({family.demand(needs): count for needs, count in in_line.items()})
         self._jobs.require_kinds(family.submission.user, joining, leaving)
-
-    def _check_size(self, record: JobRecord, needs: Resources) -> None:
-        use = record.use or ResourceUse()
-        for what, old, new, peak in (
-            ("memory", record.needs.memory, needs.memory, use.peak_memory),
-            ("disk", record.needs.disk, needs.disk, use.peak_disk),
-        ):
-            if new < min(old, peak):
-                raise _conflict(f"{record.id} has already used {format_size(peak)} of {what}")
 
     def _require_heeded(self, record: JobRecord) -> None:
         for placement in filter(None, (record.runner, record.trial)):
@@ -147,6 +142,15 @@ class Editor:
 
     def _ran(self, record: JobRecord) -> float:
         return self._histories.seconds_run(record) - record.shared_seconds
+
+
+def _check_size(record: JobRecord, use: ResourceUse, needs: Resources) -> None:
+    for what, old, new, peak in (
+        ("memory", record.needs.memory, needs.memory, use.peak_memory),
+        ("disk", record.needs.disk, needs.disk, use.peak_disk),
+    ):
+        if new < old and new < peak:
+            raise _conflict(f"{record.id} has already used {format_size(peak)} of {what}")
 
 
 def _as_edited(record: JobRecord, request: EditRequest) -> JobRecord:

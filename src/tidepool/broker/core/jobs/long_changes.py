@@ -45,6 +45,11 @@ class LongChanges:
         self._left[str(family.number)] = family, the_others()
         self._advance(str(family.number), SLICE_RECORDS)
 
+    def move_places(self, family: Family, steps: Iterator[None]) -> None:
+        """After a change of its turns. This writes nothing, since a new leader lines every job up afresh."""
+        self._left[name := f"{family.number}.places"] = family, steps
+        self._advance(name, SLICE_RECORDS)
+
     def go_on(self) -> None:
         if self._left:
             self._advance(next(iter(self._left)), SLICE_RECORDS)

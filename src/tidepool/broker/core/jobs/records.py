@@ -108,6 +108,7 @@ class Jobs:
         self.on_change: Callable[[Family, Sequence[int]], None] = lambda family, ended: None
         self.to_tell: dict[int, Family] = {}  # have `notify`, and have changed since `notices` last looked
         self._throttles: dict[int, Throttle[Demand]] = {}  # of arrays with `max_running` and waiting jobs
+        self._behind: dict[int, dict[int, tuple[Submission, Throttle[Demand] | None]]] = {}  # by task
         self._orphans: list[Iterator[JobId | Volume]] = []  # of removed submissions, still to be deleted
         self.long_changes = LongChanges(queue, self._note_growth)
         self._load(ledger)
@@ -274,13 +275,13 @@ class Jobs:
         if not family.is_array:
             self._unpack(family, 0)
         old = family.submission
-        records = family.records.items() if _turns_of(old) != _turns_of(submission) else ()
-        states = (JobState.QUEUED, *[JobState.HELD] * (old.is_waiting != submission.is_waiting))
-        queued = [(task, x) for task, x in records if isinstance(x, JobRecord) and x.state in states]
-        for change, family.submission in ((-1, old), (+1, submission)):
-            self._count_rest(family, change)
-            for task, waiting in queued:
-                self._count_record(family, task, waiting, change)
+        self._count_rest(family, -1)
+        if has_new_turns := _turns_of(old) != _turns_of(submission):
+            self._leave_behind(family, has_held=old.is_waiting != submission.is_waiting)
+        family.submission = submission
+        self._count_rest(family, +1)
+        if has_new_turns:
+            self.long_changes.move_places(family, self._catch_up_all(family))
         for task, record in family.records.items() if old.gathered != submission.gathered else ():
             if isinstance(record, JobRecord) and (campus := looked_after_by(record)):  # since a restore
                 self._outbox.send(campus, JobNews(record, submission.spec_of(task)))
@@ -455,8 +456,33 @@ class Jobs:
         if (volume := self.archive.unpack(family, task)) and volume.state is JobState.QUEUED:
             self._line_up_packed(volume.members)
 
+    def _leave_behind(self, family: Family, *, has_held: bool) -> None:
+        """Its waiting jobs keep the places that its present submission gave them, until each catches up."""
+        states = (JobState.QUEUED, *[JobState.HELD] * has_held)
+        tasks = [task for task, x in family.records.items() if isinstance(x, JobRecord) and x.state in states]
+        former = family.submission, self._throttles.pop(family.number, None)
+        self._behind[family.number] = dict.fromkeys(tasks, former) | self._behind.get(family.number, {})
+
+    def _catch_up_all(self, family: Family) -> Iterator[None]:
+        for task in list(self._behind[family.number]):
+            self._catch_up(family, task)
+            yield
+        del self._behind[family.number]
+
+    def _catch_up(self, family: Family, task: int) -> None:
+        if former := self._behind[family.number].pop(task, None):
+            record = family.records[task]
+            assert isinstance(record, JobRecord)
+            present = family.submission, self._throttles.get(family.number)
+            for change, (family.submission, throttle) in ((-1, former), (+1, present)):
+                self._throttles[family.number] = throttle or Throttle(self._queue, record.user)
+                self._count_record(family, task, record, change)
+            self._throttle(family)
+
     def _swap(self, family: Family, task: int, old: JobRecord, new: JobRecord | None) -> None:
         self._unpack(family, task)
+        if family.number in self._behind:
+            self._catch_up(family, task)
         if task not in family.records:
             self._count_state(family, family.submission.rest, -1)
             if family.rest_count == 1:
