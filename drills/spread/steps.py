@@ -23,6 +23,7 @@ from tidepool.model.host_messages import News, Transfer
 
 FILE = "steps.jsonl"
 SUFFIX = ".steps"  # of a machine's copy among the notes
+HALTS = "halts"  # the detail of a capture after which the job stands still
 
 
 class What(StrEnum):
@@ -90,7 +91,7 @@ class _Diary:
                 self._saved[each.job] = order.record.saved.checkpoint.number if order.record.saved else 0
                 self.write(What.ASKED, each.job, origin.checkpoint.number if origin else 0)
             case effects.Capture():
-                self.write(What.CAPTURING, each.job, each.number)
+                self.write(What.CAPTURING, each.job, each.number, detail=HALTS * each.stays_stopped)
             case events.Captured(proposal=made):
                 self.write(What.CAPTURED, each.job, made.checkpoint.number, made.delta_size)
             case effects.ReceiveCopy(order=order):
