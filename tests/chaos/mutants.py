@@ -12,7 +12,7 @@ from tidepool.broker.core.jobs import transitions
 from tidepool.broker.core.jobs.changes import Changes
 from tidepool.broker.vault.questions import WriteForJob
 from tidepool.host.core import HostCore, effects, events, share
-from tidepool.model import line
+from tidepool.model import fleet, line
 from tidepool.model.host_messages import Due, Holding, News
 from tidepool.model.job import FINAL_STATES, Cause, Ending, JobRecord, JobState, Outcome
 from tidepool.model.platforms import ANYWHERE, Cpu
@@ -29,6 +29,7 @@ from tidepool.model.site_messages import (
     ToCampus,
 )
 from tidepool.site import ahead, records
+from tidepool.site import job as site_job
 
 
 def on_the_wire(patch, tamper):
@@ -312,7 +313,14 @@ def a_waiting_restore_is_passed_over(patch):
 
 
 def any_cpu_will_do(patch):
-    patch(Cpu, "lacks", lambda *_: "")
+    _judge_cpus_by(patch, lambda *_: "")
+
+
+def _judge_cpus_by(patch, lacks):
+    """Past the cache, which has the right answers and must not keep the wrong ones."""
+    patch(Cpu, "lacks", lacks)
+    for module in (site_job, fleet):
+        patch(module, "meets", fleet.meets.__wrapped__)
 
 
 def saves_forget_their_platform(patch):
@@ -323,7 +331,7 @@ def saves_forget_their_platform(patch):
 
 
 def only_the_same_cpu_will_do(patch):
-    patch(Cpu, "lacks", lambda own, other: "" if other in (own, ANYWHERE.cpu) else "that very CPU")
+    _judge_cpus_by(patch, lambda own, other: "" if other in (own, ANYWHERE.cpu) else "that very CPU")
 
 
 def a_failed_restore_goes_back_to_the_inputs(patch):
