@@ -98,7 +98,7 @@ def _holders_of_capture(state: CampusState, job: Job, capture: Capture, runner: 
     """A holder that has the base goes first, and passes the capture to one that has not."""
     holders, urgency = job.save.holders, _need_of_save(state, job, runner)
     for host in sorted(holders, key=lambda h: (not has_base(job, capture, h), h is not job.pace.drafts_to)):
-        need = min(urgency, Priority.FIRST_SAVE) if _awaits_whole(state, job, host) else urgency
+        need = min(urgency, Priority.FIRST_SAVE) if _awaits_whole(state, job, capture, host) else urgency
         if len(holders) < HOLDERS and need is Priority.FIRST_SAVE:
             need = Priority.SAVE  # or each futile capture would overtake saves that can be made
         yield Wanted(Role.HOLDER, capture.proposal.checkpoint, host, Medium.DISK, need)
@@ -117,10 +117,10 @@ def _need_of_save(state: CampusState, job: Job, runner: Host) -> Priority:
     return Priority.FIRST_SAVE if is_overdue or job.run.move_after is not None else Priority.SAVE
 
 
-def _awaits_whole(state: CampusState, job: Job, holder: Host) -> bool:
-    """Behind other jobs' deltas, a new holder's whole copy would get little but its floor."""
-    since = job.save.wanted_since
-    if since is None or job.is_followed_by(holder, job.record.checkpoint):
+def _awaits_whole(state: CampusState, job: Job, capture: Capture, holder: Host) -> bool:
+    """Behind other jobs' deltas, a whole copy gets little but its floor: for a new holder, or an old one."""
+    since, is_whole = job.save.wanted_since, job.spec.snapshots and capture.proposal.base is None
+    if since is None or (job.is_followed_by(holder, job.record.checkpoint) and not is_whole):
         return False
     return state.clock.reached(since + state.tuning.recheck_seconds)
 
