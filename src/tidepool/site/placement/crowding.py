@@ -4,6 +4,7 @@ from collections.abc import Callable
 from math import inf, log1p
 
 from tidepool.model.host_messages import SMALL_DRAFTS_BYTES
+from tidepool.model.platforms import Platform
 from tidepool.model.spec import Resources
 from tidepool.policy.cadence import weight_of
 from tidepool.site.fleet import Host, Lab, left_of
@@ -36,13 +37,13 @@ class Crowding:
         when_full = tuning.full_memory_seconds_a_gigabyte * job.record.needs.memory / 1e9
         return tuning.full_lab_loss_seconds * slots + when_full * memory**4
 
-    def of_class(self, job: Job, lab: Lab) -> float:
+    def of_class(self, job: Job, offered: Platform | None) -> float:
         """A new job is bound to its first host's platform, whose labs must take in each other's jobs."""
         fleet, tuning, needs = self._state.fleet, self._state.tuning, job.record.needs
-        offered = next(iter(lab.free)).counted_platform
-        platform = job.spec.platform_on(offered) if offered and job.spec.snapshots else None
-        alike = labs_for(self._state, platform, fleet.home_labs)
-        if not platform or job.platform or lab not in alike or len(alike) == len(fleet.home_labs):
+        if not (offered and job.spec.snapshots) or job.platform:
+            return 0.0
+        alike = labs_for(self._state, platform := job.spec.platform_on(offered), fleet.home_labs)
+        if len(alike) == len(fleet.home_labs):
             return 0.0
         if len(fleet.platforms.resuming(platform)) < 2:
             alike = []  # not even another campus could help
@@ -66,10 +67,8 @@ class Crowding:
     def of_host(self, job: Job, host: Host) -> float:
         """Spread evenly, small jobs would leave no host on which a large one could be restored."""
         before, needs = host.unbooked, job.record.needs
-        after = left_of(before, [needs])
-        spoilt = sum(
-            before.fits(each) and not after.fits(each) and not each.within(needs) for each in self._survey()
-        )
+        larger = [each for each in self._survey() if not each.within(needs) and before.fits(each)]
+        spoilt = sum(not left_of(before, [needs]).fits(each) for each in larger)
         return self._state.tuning.last_room_loss_seconds * spoilt
 
     def of_drafts(self, job: Job, host: Host) -> float:

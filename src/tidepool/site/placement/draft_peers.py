@@ -3,7 +3,7 @@
 from tidepool.site.fleet import Host, Lab
 from tidepool.site.job import Job
 from tidepool.site.placement.places import Place, place_of, takes_copy
-from tidepool.site.placement.scoring import draw, writes_are_dear
+from tidepool.site.placement.scoring import best_drawn, draw, writes_are_dear
 from tidepool.site.state import CampusState
 
 MEMORY_MARGIN = 1.25  # since hosts report their memory only roughly
@@ -46,8 +46,8 @@ def far_neighbours(state: CampusState, job: Job, runner: Host) -> list[Host]:
     last = job.save.neighbour
     found = [last] if last and will_do(last) else []
     for lab in sorted(labs, key=pressure):
-        if drawn := draw(state, lab.hosts, will_do):
-            return [*found, max(drawn, key=lambda host: host.spare_memory)]
+        if roomiest := best_drawn(state, lab.hosts, will_do, lambda host: -host.spare_memory):
+            return [*found, roomiest]
     return found
 
 
@@ -102,9 +102,6 @@ def neighbour_for_drafts(state: CampusState, job: Job, runner: Host) -> Host | N
     returned = (host for host in state.present.get(job.id, ()) if host.has_base(job.id))
     if known := next(filter(will_do, returned), None):
         return known
-    drawn = draw(state, runner.lab.hosts, will_do)
-    return max(
-        drawn,
-        key=lambda host: host.spare_memory / (1 + len(host.holdings)),
-        default=None,
+    return best_drawn(
+        state, runner.lab.hosts, will_do, lambda host: -host.spare_memory / (1 + len(host.holdings))
     )

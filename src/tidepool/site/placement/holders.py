@@ -2,6 +2,7 @@
 
 from collections.abc import Callable, Iterator, Sequence
 from functools import partial
+from operator import countOf
 
 from tidepool.policy.cadence import weight_of
 from tidepool.policy.links import Link
@@ -22,7 +23,8 @@ from tidepool.site.placement.places import (
 )
 from tidepool.site.placement.scoring import (
     LEAST_SIZE,
-    draw,
+    best_drawn,
+    cheapest_first,
     fetch_seconds,
     noisy,
     throttled,
@@ -96,6 +98,7 @@ class HolderPlacement:
             return self._could_restore(job, host, runner) and self._takes_unworn(job, runner, host)
 
         tiers = tiers_of_labs(self._state, job, runner, taken, Place.RUNNERS_POWER)
+        tiers = ([lab for lab in labs if lab.free] for labs in tiers)
         return self._best_holder(job, runner, beside, tiers, will_do, implies_resume=True)
 
     def holder_sooner(self, job: Job, runner: Host | None, beside: Sequence[Host], than: Host) -> Host | None:
@@ -125,8 +128,8 @@ class HolderPlacement:
         def can_resume(host: Host) -> bool:
             return job.could_run_on(host) and will_do(host)
 
-        def loss_in(lab: Lab) -> float:
-            return self._loss_holding_in(job, lab, beside) + self._relayed(job, lab.hosts[0], runner, *beside)
+        def more_loss(choice: tuple[Lab, Callable[[Host], bool]]) -> float:
+            return self._relayed(job, choice[0].hosts[0], runner, *beside)
 
         state = self._state
         # Whole labs may lack its flavour or platform.
@@ -140,24 +143,23 @@ class HolderPlacement:
             for test in tests:
                 if known := [host for host in returned if host.lab in labs and test(host)]:  # a delta will do
                     return max(known, key=lambda host: max(c.number for c in host.holdings[job.id].copies))
-            choices = [
-                (
-                    loss + is_unable * (UNABLE_LOSS_SECONDS + fetch_seconds(state, job, lab.hosts[0])),
-                    lab,
-                    test,
-                )
-                for lab, loss in zip(labs, map(loss_in, labs), strict=True)
-                for is_unable, test in enumerate(tests)
-            ]
+            losses = list(zip(self._losses_holding_in(job, labs, beside), labs, strict=True))
+            choices = [(loss, (lab, tests[0])) for loss, lab in losses]
+            if len(tests) > 1:
+                choices += [
+                    (loss + UNABLE_LOSS_SECONDS + fetch_seconds(state, job, lab.hosts[0]), (lab, will_do))
+                    for loss, lab in losses
+                ]
             best: tuple[float, Host] | None = None
-            for loss, lab, test in sorted(choices, key=lambda each: each[0]):
+            for loss, (lab, test) in cheapest_first(choices, more_loss):
                 if best and loss >= best[0]:
                     break
-                if drawn := draw(state, lab.hosts, test):
-                    host = min(drawn, key=lambda host: self._loss_holding_on(job, host, runner))
+                if host := self._best_in(lab, job, runner, test):
                     # No disk is spared by putting both copies on one supply of power.
                     if self._is_worn(host) or (best and self._may_go_too(lab, beside)):
                         loss += state.tuning.failure_loss_seconds
+                    elif best is None:
+                        return host
                     if best is None or loss < best[0]:
                         best = loss, host
             if best:
@@ -172,81 +174,91 @@ class HolderPlacement:
         return not self._is_worn(host) and takes_copy(self._state, job, host, runner)
 
     def _may_go_too(self, lab: Lab, beside: Sequence[Host]) -> bool:
-        return self._state.detector.may_be_off(lab) or any(lab.fails_with(host.lab) for host in beside)
+        is_alike = lab.power is not None and any(lab.fails_with(host.lab) for host in beside)
+        return is_alike or self._state.detector.may_be_off(lab)
 
-    def _loss_holding_in(self, job: Job, lab: Lab, beside: Sequence[Host]) -> float:
+    def _losses_holding_in(self, job: Job, labs: list[Lab], beside: Sequence[Host]) -> Iterator[float]:
         """A restore redoes the work since the saved checkpoint, whose age the lab's links decide."""
-        state, tuning = self._state, self._state.tuning
-        age = (
-            self._age_behind(job, lab.link.inward) + self._age_behind(job, lab.link.outward) / 2
-        )  # one relays
-        age += self._worn(job, lab.disks.weight / max(1, lab.in_touch))
-        each_host = lab.copies.weight / max(1, lab.in_touch) * DAY
-        age += self._overused(job, each_host / state.fleet.writes.daily)
-        age += self._overused(job, lab.copies.weight / lab.link.inward.budget / tuning.spare_share)
-        loss = tuning.power_off_loss_seconds * self._may_go_too(lab, beside)
-        loss += tuning.erased_copy_seconds * lab.is_frail
-        loss += tuning.hoarding_loss_seconds * self._hoarding(lab)
-        if lab.campus != state.fleet.campus:
-            age += self._age_behind(job, lab.uplink.inward)
-            if beside and all(lab.uplink is not host.lab.uplink for host in beside):
-                loss += tuning.remote_loss_seconds  # a second copy beside the first would spare both uplinks
-        fetch = 0.0 if lab.free else fetch_seconds(state, job, lab.hosts[0])
-        return loss + noisy(state, tuning.restore_chance * (age + fetch))
+        state, tuning, fleet = self._state, self._state.tuning, self._state.fleet
+        weight, (wear, overuse) = _weight(job), self._prices_of_writes(job)
+        usual = fleet.writes.whole_copies.savers / max(1, sum([lab.in_touch for lab in fleet.home_labs]))
+        for lab in labs:
+            link, hosts, copies = lab.link, lab.in_touch or 1, lab.copies.weight
+            age = (
+                self._age_behind(weight, link.inward) + self._age_behind(weight, link.outward) / 2
+            )  # one relays
+            age += wear * lab.disks.weight / hosts
+            age += overuse * (copies / hosts * DAY / fleet.writes.daily) ** 3
+            age += overuse * (copies / link.inward.budget / tuning.spare_share) ** 3
+            loss = tuning.power_off_loss_seconds * self._may_go_too(lab, beside)
+            loss += tuning.erased_copy_seconds * lab.is_frail
+            # A small lab's link is the least loaded, however many copies each of its hosts has.
+            if (hoarded := lab.copies.savers / hosts / (usual + FEW_COPIES) - BUSIEST_HOST) > 0:
+                loss += tuning.hoarding_loss_seconds * hoarded
+            if lab.campus != fleet.campus:
+                age += self._age_behind(weight, lab.uplink.inward)
+                if beside and all(lab.uplink is not host.lab.uplink for host in beside):
+                    loss += (
+                        tuning.remote_loss_seconds
+                    )  # a second copy beside the first would spare both uplinks
+            fetch = 0.0 if lab.free else fetch_seconds(state, job, lab.hosts[0])
+            yield loss + noisy(state, tuning.restore_chance * (age + fetch))
 
-    def _hoarding(self, lab: Lab) -> float:
-        """A small lab's link is the least loaded, however many copies each of its hosts has."""
-        fleet = self._state.fleet
-        usual = fleet.writes.whole_copies.savers / max(1, sum(each.in_touch for each in fleet.home_labs))
-        return max(0.0, lab.copies.savers / max(1, lab.in_touch) / (usual + FEW_COPIES) - BUSIEST_HOST)
-
-    def _overused(self, job: Job, share: float) -> float:
-        """Of a budget that whole copies take."""
-        return self._state.tuning.worn_seconds_a_gigabyte * job.size / 1e9 * share**3
-
-    def _worn(self, job: Job, weight: float) -> float:
-        """For the time by which sharing a disk's budget with so much would delay its saves."""
-        tuning, size = self._state.tuning, job.pace.packed_size or self._state.tuning.usual_delta
-        return tuning.wear_weight * weight_of(size) * weight * DAY / self._state.fleet.writes.daily
-
-    def _age_behind(self, job: Job, link: Link) -> float:
-        """The interval that the link would afford the job, and the wait for its first copy."""
-        weight = max(job.pace.weight, weight_of(LEAST_SIZE))
-        return (
-            weight * (link.weight + weight) / link.budget / self._state.tuning.link_fill
-            + link.backlog_seconds
-        )
-
-    def _loss_holding_on(self, job: Job, host: Host, runner: Host | None) -> float:
-        """A restore must fetch the copy, unless this host has a slot that no other job takes first."""
+    def _prices_of_writes(self, job: Job) -> tuple[float, float]:
+        """Of each unit of weight that shares a disk's budget, and of a budget that whole copies use up."""
         tuning = self._state.tuning
-        fetches = _rivals(host, runner) + len(host.holder_of) / tuning.jobs_a_free_slot
-        fetches += not job.has_slot_on(host)
-        wait = fetches * fetch_seconds(self._state, job, host)
-        worn = self._worn(job, host.disk.weight)
-        worn += tuning.failure_loss_seconds * (host.written > self._state.fleet.writes.most_daily)
-        worn += self._overused(job, host.copies.weight * DAY / self._state.fleet.writes.most_daily)
-        worn += self._overused(job, host.written / self._state.fleet.writes.most_daily)
-        crowded = tuning.last_core_loss_seconds * tuning.cpu_share(host.spare_cores)
+        wear = tuning.wear_weight * weight_of(job.pace.packed_size or tuning.usual_delta)
+        return wear * DAY / self._state.fleet.writes.daily, tuning.worn_seconds_a_gigabyte * job.size / 1e9
+
+    def _age_behind(self, weight: float, link: Link) -> float:
+        """The interval that the link would afford a job, and the wait for its first copy."""
         return (
-            tuning.restore_chance * (wait + worn + crowded)
-            + throttled(self._state, job, host)
-            + self._relayed(job, host, runner)
-        )
+            weight * (link.weight + weight) / self._state.tuning.link_fill + link.owed_bytes
+        ) / link.budget
+
+    def _best_in(
+        self, lab: Lab, job: Job, runner: Host | None, will_do: Callable[[Host], bool]
+    ) -> Host | None:
+        """A restore must fetch the copy, unless its holder has a slot that no other job takes first."""
+        state, tuning = self._state, self._state.tuning
+        fetch, most = fetch_seconds(state, job, lab.hosts[0]), state.fleet.writes.most_daily
+        wear, overuse = self._prices_of_writes(job)
+
+        def loss(host: Host) -> float:
+            fetches = (
+                _rivals(host, runner) + len(host.holder_of) / tuning.jobs_a_free_slot + (host not in lab.free)
+            )
+            worn = wear * host.disk.weight + tuning.failure_loss_seconds * (host.written > most)
+            worn += overuse * ((host.copies.weight * DAY / most) ** 3 + (host.written / most) ** 3)
+            crowded = tuning.last_core_loss_seconds * tuning.cpu_share(host.spare_cores)
+            return tuning.restore_chance * (fetches * fetch + worn + crowded)
+
+        def more_loss(host: Host) -> float:
+            is_too_small = host in lab.free and not job.has_slot_on(host)
+            slowed = throttled(state, job, host) + self._relayed(job, host, runner)
+            return tuning.restore_chance * fetch * is_too_small + slowed
+
+        return best_drawn(state, lab.hosts, will_do, loss, more_loss)
 
     def _relayed(self, job: Job, host: Host, *peers: Host | None) -> float:
         relays = (self._state.reach.way(peer, host, job.spec.campuses).relay for peer in peers if peer)
         chance = self._state.tuning.restore_chance
-        return sum(RELAY_LOSS_SECONDS + chance * self._age_behind(job, each.link) for each in relays if each)
+        return sum(
+            RELAY_LOSS_SECONDS + chance * self._age_behind(_weight(job), each.link) for each in relays if each
+        )
 
     def _needlessly_alike(self, job: Job, runner: Host | None, beside: Sequence[Host]) -> list[Lab]:
         """The labs on the other holders' power, if one on another supply would take the copy."""
-        alike = [lab for lab in self._state.fleet.home_labs if any(lab.fails_with(h.lab) for h in beside)]
+        shared = [host.lab for host in beside if host.lab.power is not None]
+        if not (
+            alike := [lab for each in shared for lab in self._state.fleet.home_labs if lab.fails_with(each)]
+        ):
+            return []
         (others,) = tiers_of_labs(
             self._state, job, runner, {*alike, *(host.lab for host in beside)}, Place.RUNNERS_POWER
         )
         hosts = (host for lab in others for host in lab.hosts)
-        return alike if alike and any(takes_copy(self._state, job, host, runner) for host in hosts) else []
+        return alike if any(takes_copy(self._state, job, host, runner) for host in hosts) else []
 
     def _strained_labs(self, job: Job) -> list[Lab]:
         """The free slots may all be behind one link, and are not worth the saves that would queue there."""
@@ -277,10 +289,14 @@ def wants_spare(job: Job, runner: Host, tuning: Tuning) -> bool:
     return is_slow and 0 < job.pace.delta.size < job.size / 3
 
 
+def _weight(job: Job) -> float:
+    return max(job.pace.weight, weight_of(LEAST_SIZE))
+
+
 def _is_apart(host: Host, beside: Sequence[Host]) -> bool:
     return all(span_two_labs([host, each]) for each in beside)
 
 
 def _rivals(host: Host, runner: Host | None) -> int:
     """Jobs that fail together need different holders, or their restores queue for one slot."""
-    return sum(lab == runner.lab.name for lab in host.holder_of.values()) if runner else 0
+    return countOf(host.holder_of.values(), runner.lab.name) if runner else 0

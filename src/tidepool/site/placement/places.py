@@ -22,6 +22,10 @@ class Place(IntEnum):
     NOWHERE = 5
 
 
+_PLACES = tuple(Place)
+_HOME = Place.HOME  # which is asked of every lab, and an enum's members are slow to look up
+
+
 def place_of(state: CampusState, lab: Lab, runner: Host | None) -> Place:
     if runner and lab is runner.lab:
         return Place.RUNNERS_LAB
@@ -29,7 +33,7 @@ def place_of(state: CampusState, lab: Lab, runner: Host | None) -> Place:
         return Place.CLOSING
     if lab.campus != state.fleet.campus:
         return Place.REMOTE
-    return Place.RUNNERS_POWER if runner and lab.fails_with(runner.lab) else Place.HOME
+    return Place.RUNNERS_POWER if runner and lab.fails_with(runner.lab) else _HOME
 
 
 def tiers_of_labs(
@@ -38,16 +42,22 @@ def tiers_of_labs(
     fleet = state.fleet
     if any(lab.is_frail for lab in taken):
         taken = taken | {lab for lab in fleet.labs.values() if lab.is_frail}
-    places = [place for place in Place if place < better_than]
-    if Place.REMOTE in places and not _uplink_allows(state, job):
-        # Saves that wait for a choked uplink lose more than a copy beside the runner risks.
-        places.remove(Place.REMOTE)
-        places += [Place.REMOTE] if better_than is Place.NOWHERE else []
-    for place in places:
-        labs = fleet.home_labs if place < Place.REMOTE else list(fleet.labs.values())
-        yield [
+
+    def labs_in(place: Place) -> list[Lab]:
+        labs = fleet.home_labs if place < Place.REMOTE else fleet.labs.values()
+        return [
             lab for lab in labs if lab.in_touch and lab not in taken and place_of(state, lab, runner) is place
         ]
+
+    is_choked = False
+    for place in _PLACES[:better_than]:
+        if place is Place.REMOTE and not _uplink_allows(state, job):
+            is_choked = True
+        else:
+            yield labs_in(place)
+    # Saves that wait for a choked uplink lose more than a copy beside the runner risks.
+    if is_choked and better_than is Place.NOWHERE:
+        yield labs_in(Place.REMOTE)
 
 
 def _uplink_allows(state: CampusState, job: Job) -> bool:

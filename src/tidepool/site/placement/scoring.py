@@ -1,8 +1,10 @@
 """What the choices of a runner and of a holder have in common."""
 
-from collections.abc import Callable
+import heapq
+from collections.abc import Callable, Iterable, Iterator
 from itertools import chain, islice
 from math import inf
+from typing import TypeVar
 
 from tidepool.model.platforms import Platform
 from tidepool.site.fleet import Host, Lab
@@ -10,6 +12,8 @@ from tidepool.site.job import Job
 from tidepool.site.state import CampusState
 
 LEAST_SIZE = 1 << 20  # so that a job with next to nothing to save still prefers an idle link
+
+T = TypeVar("T")
 
 
 def is_closing(state: CampusState, lab: Lab) -> bool:
@@ -62,6 +66,38 @@ def throttled(state: CampusState, job: Job, host: Host) -> float:
 def draw(state: CampusState, hosts: list[Host], will_do: Callable[[Host], bool]) -> list[Host]:
     start = state.random.randrange(len(hosts))
     return list(islice(filter(will_do, chain(hosts[start:], hosts[:start])), state.tuning.draws))
+
+
+def cheapest_first(
+    choices: Iterable[tuple[float, T]], more_loss: Callable[[T], float]
+) -> Iterator[tuple[float, T]]:
+    """By both losses together. The second is never below 0, so only the leaders are asked for it."""
+    heap = [(loss, True, place, choice) for place, (loss, choice) in enumerate(choices)]
+    heapq.heapify(heap)
+    while heap:
+        loss, is_partial, place, choice = heapq.heappop(heap)
+        if is_partial and (more := more_loss(choice)):
+            heapq.heappush(heap, (loss + more, False, place, choice))
+        else:
+            yield loss, choice
+
+
+def best_drawn(
+    state: CampusState,
+    hosts: list[Host],
+    will_do: Callable[[Host], bool],
+    loss: Callable[[Host], float],
+    more_loss: Callable[[Host], float] = lambda host: 0.0,
+    may_do: Callable[[Host], bool] = lambda host: host.takes_more,
+) -> Host | None:
+    """`may_do` is a quick part of `will_do`. The rest is asked only of the winner, unless that fails it."""
+    for test in may_do, will_do:
+        if not (drawn := draw(state, hosts, test)):
+            break
+        _, best = next(cheapest_first(zip(map(loss, drawn), drawn, strict=True), more_loss))
+        if test is will_do or will_do(best):
+            return best
+    return None
 
 
 def noisy(state: CampusState, value: float) -> float:

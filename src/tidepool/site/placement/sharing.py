@@ -1,8 +1,9 @@
 """Chooses a host on which a displaced job shares memory or cores, if that beats waiting for a slot."""
 
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from itertools import chain, islice, takewhile
 from math import inf
+from operator import itemgetter
 
 from tidepool.model.sharing import fits_by_sharing, peak_memory, unused_memory
 from tidepool.site.fleet import Host, Lab
@@ -18,6 +19,7 @@ from tidepool.site.placement.scoring import fetch_seconds, is_closing, labs_for,
 from tidepool.site.state import CampusState
 
 MOST_LOOKS = 48  # at one lab's hosts, since a job that finds none soon looks again
+MOST_LABS = 3  # whose busy cores are compared, as they are much alike
 REBOOT_SECONDS = 300.0
 SLACK_SHARE = 32  # of a host's memory, by which its jobs may grow before one has to leave
 
@@ -38,21 +40,34 @@ class SharedPlacement:
             return None
         best, own = None, 0 if job.run.needs_all_its_memory else unused_memory(job.record, job.spec)
 
-        cores = -inf if self._may_share_cores(job) else job.record.needs.cores
+        busy_labs = MOST_LABS * self._may_share_cores(job)
 
-        def consider(hosts: Iterator[Host]) -> None:
+        def consider(hosts: Iterable[Host], least_wait: float) -> bool:
+            """Whether any has room."""
             nonlocal best, least
+            cores = -inf if busy_labs > 0 else job.record.needs.cores
             hosts = (host for host in hosts if cores <= host.room.free.cores)  # which is quick to tell
-            able = (h for h in hosts if self._fits(job, h, own) and self._suits(job, h, holders, barred))
-            for host in islice(able, tuning.draws):
-                if (loss := self._wait_for(host, job, holders) + self._cost(job, host, own)) < least:
-                    best, least = host, loss
+            roomy = ((self._cost(job, host, own), host) for host in hosts if self._fits(job, host, own))
+            has_room = False
+            while drawn := sorted(islice(roomy, tuning.draws), key=itemgetter(0)):
+                for cost, host in drawn:
+                    if least_wait + cost >= least:
+                        return True
+                    if self._suits(job, host, holders, barred):
+                        has_room = True
+                        if (loss := self._wait_for(host, job, holders) + cost) < least:
+                            best, least = host, loss
+                if has_room:
+                    break
+            return has_room
 
-        consider(host for host in holders if host.local)
+        consider((host for host in holders if host.local), 0.0)
         for lab in sorted(labs_for(state, job.platform, state.fleet.home_labs), key=_backlog):
             if lab.slots and _backlog(lab) + tuning.shared_memory_loss_seconds < least:
                 start = state.random.randrange(len(lab.hosts))
-                consider(islice(chain(lab.hosts[start:], lab.hosts[:start]), MOST_LOOKS))
+                hosts = islice(chain(lab.hosts[start:], lab.hosts[:start]), MOST_LOOKS)
+                fetch = _backlog(lab) + fetch_seconds(state, job, lab.hosts[0]) if holders else 0.0
+                busy_labs -= consider(hosts, fetch) and not state.detector.may_be_off(lab)
         return best
 
     def _will_have_slot(self, job: Job) -> bool:
