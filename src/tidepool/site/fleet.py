@@ -1,6 +1,6 @@
 """The pool's hosts as one campus's controller sees them: its own first hand, the others by the directory."""
 
-from collections import deque
+from collections import Counter, deque
 from collections.abc import Collection
 from itertools import takewhile
 from math import inf
@@ -153,6 +153,7 @@ class Host:
         self.unbooked = NO_ROOM
         self.cores = Cores()
         self.spare_cores: int | None = None
+        self.counted_offer: Offer | None = None  # under which `Fleet.offers` has it
         self.counted_platform: Platform | None = None  # under which `Fleet.platforms` has it
         self.counted = (0, 0, 0, 0, 0, 0)  # its part of its lab's slots, memory and cores: lent, and free
 
@@ -298,6 +299,7 @@ class Fleet:
         self.restarts = inf  # when all this campus's hosts next do, on the controller's clock
         self.writes = WriteBudget(plans.campus(campus).daily_writes)
         self.platforms = PlatformCensus()  # of the hosts that are neither drained nor revoked
+        self.offers: dict[CampusName, Counter[Offer]] = {}  # of the hosts in touch
         self.slots_freed_at: deque[float] = deque(maxlen=20)  # on this campus
         self._broker_link = Link(campus, self.server_budget(campus))
 
@@ -371,6 +373,7 @@ class Fleet:
         lab.free_cores += free_cores - host.counted[5]
         host.counted = (slots, free, memory, free_memory, cores, free_cores)
         self._count_platform(host)
+        self._count_offer(host)
         self._list_room(host, is_free=free > 0)
         return free > 0
 
@@ -388,6 +391,14 @@ class Fleet:
             lab.free[host] = lab.free_by_cores.setdefault(cores, {})[host] = None
         else:
             lab.free.pop(host, None)
+
+    def _count_offer(self, host: Host) -> None:
+        if (offer := host.offer if host.in_touch else None) is not (old := host.counted_offer):
+            offers, host.counted_offer = self.offers.setdefault(host.lab.campus, Counter()), offer
+            if offer:
+                offers[offer] += 1
+            if old and (left := offers.pop(old) - 1):
+                offers[old] = left
 
     def _count_platform(self, host: Host) -> None:
         is_usable = not (host.drained or host.is_revoked)

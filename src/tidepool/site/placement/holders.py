@@ -3,6 +3,7 @@
 from collections.abc import Callable, Iterator, Sequence
 from functools import partial
 from operator import countOf
+from typing import TypeAlias
 
 from tidepool.policy.cadence import weight_of
 from tidepool.policy.links import Link
@@ -30,6 +31,8 @@ from tidepool.site.placement.scoring import (
     throttled,
 )
 from tidepool.site.state import CampusState
+
+_Choice: TypeAlias = tuple[Lab, Callable[[Host], bool]]  # and which of its hosts will do
 
 FEW_COPIES = 2
 RELAY_LOSS_SECONDS = 60.0  # a whole campus shares a relay's link, but two supplies of power matter more
@@ -128,7 +131,7 @@ class HolderPlacement:
         def can_resume(host: Host) -> bool:
             return job.could_run_on(host) and will_do(host)
 
-        def more_loss(choice: tuple[Lab, Callable[[Host], bool]]) -> float:
+        def more_loss(choice: _Choice) -> float:
             return self._relayed(job, choice[0].hosts[0], runner, *beside)
 
         state = self._state

@@ -48,6 +48,7 @@ class Candidates:
         self._transfers = transfers
         self._inputs = inputs
         self._fetching: dict[Job, None] = {}  # their candidates have lacked the copy
+        self._with_targets: dict[Job, None] = {}  # that have a `move_target`
 
     def begin(
         self, job: Job, holders: list[Host], patience: float, no_better: Callable[[Host], bool] | None = None
@@ -55,6 +56,7 @@ class Candidates:
         """Pick a host and book its slot. On another campus, the copy must get there within `patience`."""
         if host := job.run.move_target or self._pick(job, holders, patience, no_better, may_share=True):
             job.run.move_target = None
+            self._with_targets.pop(job, None)
             self._book(job, host, holders)
             return True
         return self._begin_beside_copies(job, holders, no_better)
@@ -135,18 +137,20 @@ class Candidates:
         """As `begin`, for a job whose checkpoint is yet to be made."""
         job.run.move_target = self._pick(job, holders, patience, no_better, may_share=True)
         if job.run.move_target:
+            self._with_targets[job] = None
             self._book_slot(job, job.run.move_target, holders)
         return job.run.move_target is not None
 
     def give_up_move_target(self, job: Job) -> None:
         if target := job.run.move_target:
             job.run.move_target = None
+            self._with_targets.pop(job, None)
             self._state.unbook(target, job.id)
             self._state.mark(job)
 
     def free_a_move_target_for(self, restore: Job) -> None:
         """A job that stands still goes before one that only wants to move."""
-        for job in self._state.jobs.values():
+        for job in self._with_targets:
             target = job.run.move_target
             if target and target.local and restore.could_run_on(target):
                 self.give_up_move_target(job)

@@ -11,6 +11,8 @@ its slot (rule 13).
 from collections.abc import Iterable
 from dataclasses import dataclass
 
+from msgspec.structs import replace
+
 from tidepool.site.fleet import Host
 from tidepool.site.job import Job, RunPhase
 from tidepool.site.placement.disk import (
@@ -97,13 +99,16 @@ class Exchange:
                 room[replica.lab.campus] -= 1  # it takes that slot itself
         if all(free <= 0 for free in room.values()):
             return
+        shapes = {job.shape: job for job in unserved}.values()
         for job in sorted(replicated, key=lambda job: -job.unsaved_since):
             replica, runner = _current_replica(job), state.runner_of(job)
             if not (unserved and runner and replica and room[replica.lab.campus] > 0 and self._may_go(job)):
                 continue
             loss = now - job.unsaved_since + 2 * job.size / replica.links[0].inward.budget
             pays = loss < min(self._queue.wait_of_last(len(unserved)) / 2, state.tuning.exchange_loss_seconds)
-            if pays and (restore := self._successor(job, runner, unserved)):
+            if not (pays and any(_could_follow(each, job, runner) for each in shapes)):
+                continue
+            if restore := self._successor(job, runner, unserved):
                 unserved.remove(restore)
                 self._queue.promise_slot(restore)
                 room[replica.lab.campus] -= 1
@@ -126,6 +131,11 @@ class Exchange:
                 if can_fetch(each, runner, holders, freed.disk) and not state.health.avoids(each, runner):
                     return each
         return None
+
+
+def _could_follow(restore: Job, job: Job, runner: Host) -> bool:
+    """Disk aside, which is not the same for all jobs of a shape."""
+    return replace(restore.record.needs, disk=0).within(job.record.needs) and restore.could_run_on(runner)
 
 
 def _current_replica(job: Job) -> Host | None:

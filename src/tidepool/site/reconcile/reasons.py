@@ -26,6 +26,7 @@ Why: TypeAlias = tuple[str, str]
 LATE = 1.2  # times `checkpoint_every`
 CUT_OFF = (Reason.CAMPUS_CUT_OFF, "Its whole campus is out of touch, and keeps its jobs for now.")
 _COMMAND_ENDED = "Its command has ended, and it is waiting for"
+_UNDRAINED = "a suitable host that is not drained"
 _AT_RISK = "Its latest work is not saved and is at risk"
 
 
@@ -98,7 +99,7 @@ def why_no_slot(job: Job, state: CampusState) -> Why:
         return Reason.FAILED_ON_HOSTS, why + _copies_in_the_way(job, state)
     if not job.is_restore:
         return Reason.NO_FREE_SLOT, "waiting for a free slot"
-    lack = _suitable_host(job, state)
+    lack = ""
     holders = state.holders(job, job.record.saved.checkpoint) if job.record.saved else []
     for host in fleet.hosts.values():
         if host.in_touch and host.offer and job.could_run_on(host):
@@ -114,8 +115,9 @@ def why_no_slot(job: Job, state: CampusState) -> Why:
                 if any(allows(job.spec.campuses, each) for each in fleet.other_campuses):
                     why += " It moves to another campus only if its copy would get there sooner."
                 return Reason.RESTORE_WAITS_FOR_SLOT, why + _copies_in_the_way(job, state)
-            lack = f"a suitable host that is not drained{_bound_to(job, state)}"
-    return Reason.RESTORE_WAITS_FOR_HOST, f"Waiting for {lack}."
+            lack = _UNDRAINED
+    lack += _bound_to(job, state) if lack == _UNDRAINED else ""
+    return Reason.RESTORE_WAITS_FOR_HOST, f"Waiting for {lack or _suitable_host(job, state)}."
 
 
 def making_room(state: CampusState) -> Why:
@@ -186,8 +188,8 @@ def _suitable_host(job: Job, state: CampusState) -> str:
 
 
 def _offers_in_touch(job: Job, state: CampusState) -> set[Offer]:
-    hosts = filter(job.may_use, state.fleet.hosts.values())
-    return {host.offer for host in hosts if host.in_touch and host.offer}
+    offers = state.fleet.offers
+    return {offer for campus in offers if allows(job.spec.campuses, campus) for offer in offers[campus]}
 
 
 def _on(job: Job) -> str:

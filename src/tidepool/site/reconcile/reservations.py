@@ -5,9 +5,10 @@ copies take the disk that it needs, they are first asked to leave.
 """
 
 import heapq
-from collections.abc import Iterator
+from collections.abc import Hashable, Iterator
 from contextlib import contextmanager
 from math import inf, log2
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
@@ -24,6 +25,15 @@ from tidepool.site.placement.disk import (
 )
 from tidepool.site.placement.scoring import labs_for
 from tidepool.site.state import CampusState
+
+MOST_LOOKS = 8000  # at hosts, each time that all are kept afresh. The least urgent jobs then get none.
+
+
+class _Suitable(NamedTuple):
+    """The free hosts for the jobs of one shape."""
+
+    nearest: list[tuple[float, int, Host]]  # a heap. A host sinks in it only when it is next seen at the top.
+    cleared: list[Host]
 
 
 def hosts_to_keep(waited: float, state: CampusState) -> int:
@@ -50,6 +60,8 @@ class Reservations:
         self._hosts: dict[JobId, list[Host]] = {}  # that are kept or being cleared
         self._guests: dict[tuple[JobId, Host], tuple[Resources, float]] = {}  # and until when
         self._cramped: dict[JobId, Host] = {}
+        self._suitable: dict[Hashable, _Suitable | None] = {}  # within `afresh`
+        self._looks = MOST_LOOKS
 
     @property
     def slots(self) -> int:
@@ -63,7 +75,10 @@ class Reservations:
         self._hosts = {job: [host] for job, host in self._cramped.items()}
         for host in before:
             host.reservations, host.guests, host.misfits = {}, set(), set()
-        yield
+        try:
+            yield
+        finally:
+            self._suitable, self._looks = {}, MOST_LOOKS
         wanted = {
             host: job
             for job, hosts in reversed(self._hosts.items())
@@ -80,24 +95,25 @@ class Reservations:
 
     def keep(self, job: Job, waited: float, open_past: float) -> None:
         """The hosts on which it most nearly fits."""
-        state, needs, saved = self._state, job.record.needs, job.record.checkpoint
-        labs = labs_for(state, job.platform, state.fleet.home_labs)
-        spent = state.health.spent_labs(job)
-        free = (host for lab in labs if lab.closes > open_past and lab not in spent for host in lab.free)
-        suitable = [host for host in free if job.could_run_on(host)]
-        if not suitable:
+        if self._looks < 0 or not (suitable := self._suitable_for(job, open_past)):
             return
+        state, saved = self._state, job.record.checkpoint
+        nearest, cleared = suitable
         holders = state.holders(job, saved) if saved else []
-
-        def nearness(host: Host) -> float:
-            room = host.room_for(job.id)
-            return min(room.slots, room.free.cores / needs.cores, room.free.memory / needs.memory, 1)
-
         barred = job.record.faults if job.record.faults and state.health.bars_faults(job) else ()
         count = hosts_to_keep(waited, state)
         wants: dict[Host, Resources] = {}
         shortfalls: dict[Host, int] = {}
-        for host in sorted(suitable, key=nearness, reverse=True):
+        seen = []
+        while nearest and len(wants) < count:
+            self._looks -= 1
+            known, place, host = heapq.heappop(nearest)
+            if not (host in host.lab.free and _has_place(host, replace(job.record.needs, disk=0))):
+                continue
+            if (farness := -_nearness(job, host)) > known:
+                heapq.heappush(nearest, (farness, place, host))
+                continue
+            seen.append((farness, place, host))
             if host.name in barred or state.health.avoids(job, host) or job.instance_on(host):
                 continue
             wanted = room_wanted(job, host, holders)
@@ -108,10 +124,10 @@ class Reservations:
                     shortfalls[host] = short
                 continue
             wants[host] = wanted
-            if len(wants) == count:
-                break
+        for each in seen:
+            heapq.heappush(nearest, each)
         best = list(wants)
-        self._hosts[job.id] = best[:1] if best and nearness(best[0]) == 1 else best
+        self._hosts[job.id] = best[:1] if best and _nearness(job, best[0]) == 1 else best
         for host in self._hosts[job.id]:
             host.reservations[job.id] = wants[host]
             if job.is_new:  # even if it resumes another's snapshot
@@ -119,11 +135,23 @@ class Reservations:
         before = set(job.run.clearing)
         if not best and shortfalls:
             self._hosts[job.id] = self._to_clear(job, waited, shortfalls)
-        for host in suitable if job.is_restore and not job.record.faults else ():
+        for host in cleared if job.is_restore and not job.record.faults else ():
             if (rival := state.jobs.get(host.cleared_for or "")) and not rival.is_restore:
                 job.run.clearing[host] = -inf  # or that new job would start beside the copies first
                 if host not in before:
                     state.mark(job)
+
+    def _suitable_for(self, job: Job, open_past: float) -> _Suitable | None:
+        state, spent = self._state, frozenset(self._state.health.spent_labs(job))
+        if (key := (job.shape, open_past, spent)) not in self._suitable:
+            labs = labs_for(state, job.platform, state.fleet.home_labs)
+            free = [host for lab in labs if lab.closes > open_past and lab not in spent for host in lab.free]
+            hosts = [host for host in free if job.could_run_on(host)]
+            nearest = sorted((-_nearness(job, host), place, host) for place, host in enumerate(hosts))
+            cleared = [host for host in hosts if host.cleared_for]
+            self._suitable[key] = _Suitable(nearest, cleared) if hosts else None
+            self._looks -= len(free) // 4
+        return self._suitable[key]
 
     def _to_clear(self, job: Job, waited: float, shortfalls: dict[Host, int]) -> list[Host]:
         """That costs transfers, and so begins only with the second count. A failed start restarts no wait."""
@@ -191,6 +219,11 @@ class Reservations:
         )
         freed -= sum(each.disk for each in host.reservations.values())
         return wanted.disk - host.unbooked.free.disk - freed
+
+
+def _nearness(job: Job, host: Host) -> float:
+    room, needs = host.room_for(job.id), job.record.needs
+    return min(room.slots, room.free.cores / needs.cores, room.free.memory / needs.memory, 1)
 
 
 def _has_place(host: Host, wanted: Resources) -> bool:

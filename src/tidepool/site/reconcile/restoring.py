@@ -166,7 +166,7 @@ class Restoring:
             self._candidates.free_a_move_target_for(job)
             job.run.reserved = ()  # a restore that must wait goes before the queue
         since, has_failed = self._queue.join(job), state.health.last_failure(job) is not None
-        state.clock.again_in(tuning.recheck_seconds)  # a host may become fit without freeing a slot
+        state.clock.again_in(self._queue.recheck_seconds(job))
         state.clock.reached(state.health.retry_at(job))
         stay = tuning.recheck_seconds if has_failed else tuning.hand_back_seconds
         if is_rescued:
