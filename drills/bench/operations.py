@@ -26,6 +26,7 @@ from tidepool.site.campus import CampusCore
 from tidepool.site.reconcile.reconciler import Reconciler
 
 SCENARIO = Path(__file__).with_suffix(".toml")
+SEEDS = range(1, 6)  # one run has only six restores, whose median goes by where they happen to be put
 START_SECONDS = 10.0  # from a job's first event, which is before its first save
 SAVES, KILLS, REBOOT = (100.0, 295.0), (299.0, 318.0), (599.0, 660.0)  # when, in the scenario
 
@@ -43,7 +44,11 @@ class Event(NamedTuple):
     what: str
 
 
-def record_events() -> dict[str, list[Event]]:
+def record_runs() -> dict[str, list[Event]]:
+    return {f"{seed} {job}": events for seed in SEEDS for job, events in record_events(seed).items()}
+
+
+def record_events(seed: int) -> dict[str, list[Event]]:
     events: dict[str, list[Event]] = defaultdict(list)
 
     def note(job: str, kind: str, what: str = "") -> None:
@@ -74,7 +79,7 @@ def record_events() -> dict[str, list[Event]]:
 
         return patch.object(owner, name, call)
 
-    pool = Pool(read_scenario(SCENARIO), 1, Tuning(), Costs())
+    pool = Pool(read_scenario(SCENARIO), seed, Tuning(), Costs())
     with ExitStack() as spies:
         spies.enter_context(spy(CampusCore, "host_said", said))
         spies.enter_context(spy(CampusCore, "drain", sent))
@@ -115,7 +120,7 @@ def count(jobs: dict[str, list[Event]]) -> dict[str, Counts]:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("--trace", action="store_true", help="List the events of one job that was restored.")
-    options, jobs = parser.parse_args(), record_events()
+    options, jobs = parser.parse_args(), record_runs()
     if options.trace:
         for event in next(each for each in jobs.values() if "restore" in dict(operations(each))):
             print(f"{event.at:7.2f} {event.kind[:-1]} {event.what}")
