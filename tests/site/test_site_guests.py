@@ -60,22 +60,35 @@ def test_a_transfer_of_our_own_starts_beside_a_guest_and_goes_before_the_next():
     assert [(each.job, each.rate) for each in ordered.values()] == [("1", 8 * MIB)]
 
 
-def test_a_guest_that_is_refused_gets_its_turn_once_it_is_the_older():
+def test_a_guest_without_room_is_queued_and_told_once_when_its_turn_has_come():
+    campus = Campus()
+    campus.hear(guest("2", "hog0"))
+    assert not campus.hear(guest("3", "next"), seconds=0.5) and campus.allowed == {"next": 0}
+    for _ in range(20):
+        assert "next" not in campus.hear(guest("2", "hog0")) and "next" not in campus.allowed
+    assert not campus.hear(Tell(SOURCE, Abort("2", "hog0")), seconds=0.5)
+    assert campus.allowed == {"next": ANY_RATE}
+    assert not campus.hear(guest("2", "hog1"), seconds=0.5)
+    assert campus.hear(guest("3", "next", age=22.0), seconds=0.5)["next"].rate == 8 * MIB
+
+
+def test_a_turn_that_is_not_taken_goes_to_the_next():
+    campus = Campus()
+    campus.hear(guest("2", "hog"))
+    campus.hear(guest("3", "gone"))
+    campus.hear(guest("4", "next"))
+    campus.hear(Tell(SOURCE, Abort("2", "hog")))
+    campus.hear(seconds=5)
+    assert campus.allowed == {"next": ANY_RATE}
+
+
+def test_a_guest_of_an_older_controller_gets_its_turn_by_asking_again():
     campus = Campus()
     campus.hear(guest("2", "hog0"))
     assert not campus.hear(guest("3", "try0"), seconds=0.5) and campus.allowed == {"try0": 0}
+    campus.hear(Tell(SOURCE, Abort("3", "try0")), seconds=0.0)
     campus.hear(Tell(SOURCE, Abort("2", "hog0")), guest("2", "hog1"), seconds=0.5)
     assert campus.hear(guest("3", "try1", age=1.0), seconds=0.5)["try1"].rate > 7 * MIB
-
-
-def test_a_guest_that_is_refused_again_and_again_gets_its_turn():
-    campus = Campus()
-    campus.hear(guest("2", "hog0"))
-    for turn in range(1, 30):
-        campus.hear(Tell(SOURCE, Abort("2", f"hog{turn - 1}")), guest("2", f"hog{turn}"), seconds=0.5)
-        if campus.hear(guest("3", f"try{turn}", age=turn - 1.0), seconds=0.5):
-            return
-    raise AssertionError("it was never let in")
 
 
 def test_a_guest_s_rate_follows_both_campuses_and_its_controller_is_told():

@@ -21,8 +21,8 @@ PLANS = (CampusPlan("north", uplink=8 * MIB), CampusPlan("south", uplink=8 * MIB
 class Campuses:
     """North's job has its only copy on one campus, and north has another sent to the other."""
 
-    def __init__(self, source=SOURCE):
-        self.source = source
+    def __init__(self, source=SOURCE, is_full=False):
+        self.source, self.passed = source, []
         self.now, self.rate = 0.0, 0  # as the source was last told
         desktops = (*grid("north", 1, 1), *grid("south", 1, 1))
         lines = tuple(HostInfo(each.name, each.campus, each.lab, HostState.AWAY) for each in desktops)
@@ -34,6 +34,13 @@ class Campuses:
             hello = Hello("run", 1, each.offer, Vitals(0, Room(1, each.offer.total)), holdings, 0, None)
             core.host_joined(core.host(each.name), hello, each.name, 0.0)
         self.run(10)
+        south = self.cores["south"].state
+        self.hog = Flow([south.fleet.uplink.outward], 1 << 30, Priority.RESTORE, 0.0)
+        self.hog.is_small = False
+        if is_full:  # and stays so, since a fixed flow gives up nothing
+            south.links.request(self.hog)
+            south.links.grant()
+            self.hog.is_fixed = True
         saved = Saved(CHECKPOINT, 640 * MIB, 0.0)
         record = JobRecord("1", "ada", 1, JobState.HELD, SLOT, campus="north", saved=saved, holders=(source,))
         news = (JobNews(record, Program().spec()), Heard(source, holding))
@@ -51,6 +58,9 @@ class Campuses:
                     if host == self.source and isinstance(order, Transfer):
                         self.rate = order.rate
                 passed = [each for each in said if isinstance(each, Tell | Heard | Directory)]
+                self.passed += [
+                    each for each in passed if isinstance(each, Tell) and isinstance(each.order, Transfer)
+                ]
                 self.cores[other].from_broker(passed, STAMP, self.now)
 
     def take(self, campus, link):
@@ -106,3 +116,29 @@ def test_a_far_target_hears_that_a_source_is_back_at_the_rate_that_it_had_allowe
     both.cores["south"].drain(both.now, both.now)
     assert allowed > 0
     assert south.fleet.uplink.inward.granted == half.rate + allowed
+
+
+def test_a_transfer_that_queues_on_another_campus_holds_no_link_and_asks_no_more():
+    both = Campuses(is_full=True)
+    for _ in range(24):
+        both.run(0.5)
+    assert (len(both.passed), both.rate, both.way_in.granted) == (1, 0, 0)
+    both.give_back("south", both.hog)
+    assert both.rate == both.way_in.granted == int(both.way_in.budget)
+
+
+def test_it_asks_again_at_once_if_that_campus_has_lost_its_queue():
+    both = Campuses(is_full=True)
+    both.cores["south"].controller_replaced("north", both.now)
+    both.give_back("south", both.hog)
+    assert both.rate == 0
+    both.cores["north"].roster_changed()
+    both.run()
+    assert both.rate == int(both.way_in.budget)
+
+
+def test_an_order_that_another_campus_has_confirmed_is_repeated_only_for_its_lease():
+    both = Campuses()
+    for _ in range(10):
+        both.run(0.5)
+    assert len(both.passed) <= 3

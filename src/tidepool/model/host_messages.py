@@ -205,6 +205,7 @@ class TransferFailed(Message, frozen=True):
     needs: int = 0  # if it broke only by outgrowing its order: a size that is enough for the rest
     allowed: int = 0  # with BUSY: it goes on, but no faster than this. ANY_RATE lifts that.
     is_measured: bool = False  # `allowed` is all that the network carries, as the target found
+    is_queued: bool = False  # with BUSY and nothing allowed: its controller says when its turn has come
 
 
 def crawl_report(order: "Transfer", granted: int, size: int, waited: float) -> TransferFailed | None:

@@ -66,6 +66,7 @@ class Flow:
         "is_quick",
         "is_small",
         "is_spent",
+        "is_suspended",
         "line",
         "links",
         "on_change",
@@ -107,8 +108,9 @@ class Flow:
         self.bypasses_vault = False  # so the vaults must leave it room on an uplink
         self.is_small = True  # its size is trusted, so it is not given more than it could use
         self.is_spent = False  # see `LinkScheduler.set_spent`
+        self.is_suspended = False  # or closed
         self.overtaken = 0  # by the bytes of those that have started while it was first of its band
-        self.rate = 0  # 0 until it starts, and never again
+        self.rate = 0  # 0 until it starts
         self.told = 0
         self.rank: Rank = ((0, 0), since, 0)
         self.line: Line[Flow] | None = None
@@ -207,16 +209,29 @@ class LinkScheduler:
         self._keeping.pop(flow, None)
         self.rerank(flow, flow.priority, flow.size)
 
+    def suspend(self, flow: Flow) -> None:
+        """It gives up its rate and its place until `resume`, but is still part of the links' backlog."""
+        self._release(flow)
+        flow.rate = flow.told = 0
+
+    def resume(self, flow: Flow) -> None:
+        flow.is_suspended = False
+        self._examine(flow)
+
     def close(self, flow: Flow) -> None:
         flow.on_change = None
+        self._release(flow)
+        for link in flow.links:
+            link.owed_bytes -= flow.owed
+
+    def _release(self, flow: Flow) -> None:
+        flow.is_suspended = True
         self._keeping.pop(flow, None)
         self._wait_at(flow, None)
         self._recount(flow, flow.rate, 0)
-        for link in flow.links:
-            link.owed_bytes -= flow.owed
-            if flow.rate:
-                del self._traffic[link].moving[flow]
-                self._eased[link] = None
+        for link in flow.links if flow.rate else ():
+            del self._traffic[link].moving[flow]
+            self._eased[link] = None
 
     def refit(self) -> None:
         """Budgets have changed."""
@@ -308,7 +323,7 @@ class LinkScheduler:
 
     def _serve(self, flow: Flow) -> None:
         """Raise its rate, if that is worth a message to each host concerned."""
-        if flow.on_change is None:
+        if flow.is_suspended:
             return
         thinnest = min((link.budget for link in flow.links), default=inf)
         step, gain = self._wants(flow, thinnest)

@@ -4,10 +4,12 @@ Such a transfer is scheduled like any other, at no more than the rate that its o
 it gets less here, that controller is told, and gives the rest to others. So when there is room again, it is
 booked and offered, but not used until that controller has booked it too.
 
-If it gets nothing it is refused, since one that waited here would hold links there. A booking is a lease, and
-also ends with its controller's generation.
+If it gets nothing it stays in the queue, and its controller gives up the links there. When its turn comes,
+that controller is told, and has a few seconds to order it again. A booking is a lease, and also ends with its
+controller's generation.
 """
 
+from collections import Counter
 from dataclasses import dataclass, field
 from functools import partial
 from itertools import chain
@@ -29,6 +31,8 @@ class _Booking:
     lapses_at: float
     flow: Flow = field(init=False)
     was_slowed: bool = False
+    is_queued: bool = False  # so no host has its order, even if its turn has come
+    orders: Counter[Host] = field(default_factory=Counter)  # how many have come for each end
 
 
 class RemoteBookings:
@@ -47,7 +51,9 @@ class RemoteBookings:
         state, priority = self._state, Priority(min(order.priority, Priority.SPARE))
         lapses_at = state.clock.now + state.tuning.lease_seconds
         if booking := self._bookings.get(order.id):
-            booking.order, booking.lapses_at = order, lapses_at
+            if order.rendezvous != booking.order.rendezvous and not booking.is_queued:
+                self._abort(order)  # an order of its last attempt crossed with our answer
+            booking.order, booking.lapses_at, booking.is_queued = order, lapses_at, False
             state.links.limit(booking.flow, _wanted(order))
             if priority is not booking.flow.priority:
                 state.links.rerank(booking.flow, priority, order.size)
@@ -57,7 +63,9 @@ class RemoteBookings:
             changed = partial(self._changed, booking, host)
             booking.flow = flow = Flow(links, order.size, priority, state.clock.now - order.age, changed)
             flow.ceiling, flow.bypasses_vault, flow.is_small = float(_wanted(order)), True, False
+            flow.is_quick = True
             state.links.request(flow)
+        booking.orders[host] += 1
         self._unanswered.setdefault(order.job, []).append((booking, order, host, booking.flow.told))
 
     def answer(self, job: JobId | None = None) -> None:
@@ -73,11 +81,14 @@ class RemoteBookings:
         """`before` is the rate that it had been told."""
         state = self._state
         if not booking.flow.rate:
-            self.dismiss(order.id)
-            state.forward(host, TransferFailed(order.job, order.id, TransferFault.BUSY))
+            booking.is_queued = True
+            booking.lapses_at = state.clock.now + 2 * state.tuning.repeat_transfer_seconds
+            state.forward(host, TransferFailed(order.job, order.id, TransferFault.BUSY, is_queued=True))
+            if (host, Abort(order.job, order.id)) in self._unclaimed:
+                self._abort(order)
             return
-        if booking.flow.rate == before:
-            self._answer(booking, order, host)
+        if booking.flow.rate == before:  # the first repeat is answered, so that no more need follow so soon
+            self._answer(booking, order, host, always=booking.orders[host] == 2)
         if booking.flow.rate == before or host.name != order.source.name:
             state.order(host, _as_booked(order, booking.flow))
 
@@ -136,24 +147,29 @@ class RemoteBookings:
         return [link for link in reach.links(way) if link in links]
 
     def _stop(self, key: str) -> None:
-        order = self._bookings[key].order
+        booking = self._bookings[key]
         self.dismiss(key)
-        if isinstance(order, Transfer):
-            for end in self._state.named((order.source.name, order.target.name)):
-                if end.local:
-                    self._state.order(end, Abort(order.job, order.id))
+        if isinstance(booking.order, Transfer) and not booking.is_queued:
+            self._abort(booking.order)
+
+    def _abort(self, order: Transfer) -> None:
+        for end in self._state.named((order.source.name, order.target.name)):
+            if end.local:
+                self._state.order(end, Abort(order.job, order.id))
 
     def _changed(self, booking: _Booking, host: Host) -> None:
-        order = booking.order
+        state, order = self._state, booking.order
         assert isinstance(order, Transfer)
-        if (source := self._state.fleet.hosts[order.source.name]).local:
-            self._state.order(source, _as_booked(order, booking.flow))
-        self._answer(booking, order, host)
+        if booking.is_queued:
+            booking.lapses_at = min(booking.lapses_at, state.clock.now + state.tuning.retry_seconds)
+        elif (source := state.fleet.hosts[order.source.name]).local:
+            state.order(source, _as_booked(order, booking.flow))
+        self._answer(booking, order, host, always=booking.is_queued)
 
-    def _answer(self, booking: _Booking, order: Transfer, host: Host) -> None:
+    def _answer(self, booking: _Booking, order: Transfer, host: Host, *, always: bool) -> None:
         rate, wanted = booking.flow.rate, _wanted(order)
         booking.was_slowed |= min(rate, order.rate) < wanted  # perhaps by an earlier controller
-        if booking.was_slowed:
+        if booking.was_slowed or always:
             allowed = rate if rate < wanted else ANY_RATE
             self._state.forward(
                 host, TransferFailed(order.job, order.id, TransferFault.BUSY, allowed=allowed)
