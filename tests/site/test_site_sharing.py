@@ -7,6 +7,7 @@ from drills.chaos.layout import MIB, Desktop
 from drills.chaos.program import Program
 from tests.chaos.scripted import LONG, Pool
 from tidepool.broker.core.schema import Account
+from tidepool.model.fleet import CampusPlan, LabPlan
 from tidepool.model.views import ReleaseRequest
 from tidepool.policy.bandwidth import Priority
 from tidepool.site.links.transfers import Transfers
@@ -169,3 +170,39 @@ def test_the_copy_of_a_job_that_only_leaves_shared_cores_yields_to_restores(monk
     pool.call(lambda core: core.control.cancel("ada", free))
     pool.until(lambda: pool.runner(job) is target, 60)
     assert priorities == {Priority.REPAIR}
+
+
+def two_to_a_lab(plans=()):
+    desktops = [
+        Desktop(f"h{n}", "north", f"lab{n // 2}", 1, 20 * GIB, slot_memory=2 * GIB, jobs_a_core=2)
+        for n in range(10)
+    ]
+    pool = Pool(tuple(desktops), plans, imitates_snapshots=True)
+    jobs = [pool.saved_job(SMALL, memory=GIB) for _ in desktops]
+    return pool, {pool.runner(job).node: job for job in jobs}
+
+
+def closing_at(seconds):
+    return (
+        CampusPlan("north", labs=(LabPlan("lab0", closes_at=seconds), LabPlan("lab1", closes_at=seconds))),
+    )
+
+
+@pytest.mark.parametrize("plans", [(), closing_at(18 * 3600)], ids=["open all night", "closes much later"])
+def test_it_shares_cores_as_soon_as_the_last_host_of_its_lab_is_missed(plans):
+    pool, jobs = two_to_a_lab(plans)
+    hosts = ("h0", "h2", "h1", "h3")
+    for host in hosts:
+        pool.machines[host].power_off()
+        pool.run(0.5)
+    pool.until(lambda: all(len(pool.starts(jobs[host])) > 1 for host in hosts), 6)
+
+
+@pytest.mark.parametrize("late", [-60, 60])
+def test_it_shares_no_cores_when_its_lab_goes_off_at_closing_time(late):
+    pool, jobs = two_to_a_lab(closing_at(600))
+    pool.run(600 + late - pool.clock.now)
+    for host in ("h0", "h1"):
+        pool.machines[host].power_off()
+    pool.run(30)
+    assert pool.status(jobs["h0"]).reason_code == "restore_waits_for_slot"

@@ -10,10 +10,12 @@ from tidepool.model.ids import Address, JobId
 from tidepool.model.job import Cause
 from tidepool.model.reasons import HostReason
 from tidepool.site.fleet import NO_ROOM, Host
+from tidepool.site.job import RunPhase
 from tidepool.site.services.pacing import Pacer
 from tidepool.site.state import CampusState
 
 LONGEST_RETURN_SECONDS = 1200.0
+_WAITS = (RunPhase.WAITING, RunPhase.RESCUING)
 
 
 class Membership:
@@ -232,3 +234,6 @@ class Membership:
         state = self._state
         host.in_touch, host.since = in_touch, state.clock.now
         host.lab.in_touch += 1 if in_touch else -1
+        for each in host.lab.hosts if host.local and not host.lab.in_touch else ():
+            # Its jobs may now share cores.
+            state.dirty.update((job, None) for job in state.watchers.get(each, ()) if job.run.phase in _WAITS)

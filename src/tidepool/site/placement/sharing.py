@@ -6,6 +6,7 @@ from math import inf
 from operator import itemgetter
 
 from tidepool.model.sharing import fits_by_sharing, peak_memory, unused_memory
+from tidepool.policy.timetable import DAY
 from tidepool.site.fleet import Host, Lab
 from tidepool.site.job import Job, RunPhase
 from tidepool.site.placement.disk import (
@@ -91,8 +92,13 @@ class SharedPlacement:
     def _may_share_cores(self, job: Job) -> bool:
         """That spreads a loss and saves none. So it is for when a whole lab has gone without warning."""
         lost = self._state.runner_of(job)
-        is_sudden = lost is not None and not (lost.lab.in_touch or lost.is_leaving) and lost.lab.closes == inf
+        is_sudden = lost is not None and not (lost.lab.in_touch or lost.is_leaving or self._has_closed(lost))
         return not job.run.seeks_cores and (is_sudden or self._state.tuning.shares_cores_after_any_loss)
+
+    def _has_closed(self, lost: Host) -> bool:
+        """It went at about its lab's closing time. Once that has passed, `closes` is the next day's."""
+        early, margin = lost.lab.closes - lost.since, self._state.tuning.closing_seconds
+        return early < inf and (early + margin) % DAY < 2 * margin
 
     def _suits(self, job: Job, host: Host, holders: Sequence[Host], barred: Callable[[Host], bool]) -> bool:
         state = self._state
