@@ -288,6 +288,10 @@ class Worker:
             await sleep(0.2)
         if order.parks and self.may_carry:
             await self._upload(order.epoch, lines, order.committed)
+        elif (
+            order.parks and not (order.end or agent.is_old) and len(lines) % 4
+        ):  # as if the rest were too much
+            self._carry(lines[self._uploaded.stdout.length // LINE_BYTES :])
         if order.parks:
             self._is_uploading, unsent = True, lines[self._uploaded.stdout.length // LINE_BYTES :]
             output, receipts = (
@@ -333,9 +337,9 @@ class Worker:
         agent.tell(events.Parked(order.job, parked, copy) if copy else events.Unparked(*key))
         self._is_uploading = False
         proposal = note.proposal
-        if unsent:
+        if unsent or (proposal.carries_output and not self.may_carry):
             _, receipts = await self._upload(order.epoch, state.lines, order.committed, in_full=True)
-            proposal = replace(proposal, receipts=receipts)
+            proposal = replace(proposal, receipts=receipts, carries_output=False)
         if copy and key in agent.disk.written:
             agent.tell(events.Captured(*self._names, proposal, copy))
         else:
@@ -385,16 +389,20 @@ class Worker:
             while self._is_uploading and (in_full or not self.may_carry):
                 self._may_go_on_uploading = Reply()
                 await self._may_go_on_uploading
-            if self._is_uploading and fresh:
-                self._world.note("a capture carried its output")
-                self._carried += ((self._uploaded.stdout, fresh),)
-                self._uploaded = Output(head_after(self._uploaded.stdout, fresh))
+            if self._is_uploading:
+                self._carry(fresh)
             asking.cancelled = True
         self._is_uploading = False
         if self._refusal:
             raise self._refusal
         self._receipts = [each for each in self._receipts if each.after.length > committed.stdout.length]
         return self._uploaded, tuple(self._receipts)
+
+    def _carry(self, fresh: Lines) -> None:
+        if fresh:
+            self._world.note("a capture carried its output")
+            self._carried += ((self._uploaded.stdout, fresh),)
+            self._uploaded = Output(head_after(self._uploaded.stdout, fresh))
 
     async def _send(self, epoch: int, fresh: Lines) -> None:
         try:

@@ -1,7 +1,7 @@
 """What a root hash covers besides the files (rule 4): the output heads and, for a snapshot, its platform.
 
 So state and output cannot be mixed up, and no record can pass one kind of checkpoint off as the other.
-A capture that was made while the vault was out of reach also carries the segments of output that it lacked.
+A capture that is parked, or made with no vault in reach, also carries the output that the vault lacks.
 """
 
 import msgspec

@@ -108,11 +108,15 @@ class Spool:
             self._waiting.reschedule(0)
         self.may_carry = may_carry
 
-    def carry(self, positions: OutputPositions) -> bool:
-        """Makes the segments up to there, if it may and they are few. Hold `turn`. Blocks."""
+    def carry(self, positions: OutputPositions, unasked: int = 0) -> bool:
+        """Makes the segments up to there if they are few, and it may or they fit in `unasked` bytes.
+
+        Hold `turn`. Blocks.
+        """
         ends = self._ends(positions)
         size = sum(end - self._uploaded_of(stream) for stream, end in ends.items())
-        if not self.may_carry or size + sum(len(each.blob) for each in self.carried) > MOST_CARRIED_BYTES:
+        most = MOST_CARRIED_BYTES if self.may_carry else unasked
+        if size + sum(len(each.blob) for each in self.carried) > most:
             return False
         for stream, end in ends.items():
             head, checksum, made = self._uploaded.head(stream), self._checksums[stream], []
