@@ -286,11 +286,10 @@ class Worker:
             return self._capture_failed(order.number)
         while order.parks and self._is_uploading:
             await sleep(0.2)
+        prints_too_much = run.program.steps % 4 == 0  # to carry, as some jobs do
         if order.parks and self.may_carry:
             await self._upload(order.epoch, lines, order.committed)
-        elif (
-            order.parks and not (order.end or agent.is_old) and len(lines) % 4
-        ):  # as if the rest were too much
+        elif order.parks and not (order.end or agent.is_old or prints_too_much):
             self._carry(lines[self._uploaded.stdout.length // LINE_BYTES :])
         if order.parks:
             self._is_uploading, unsent = True, lines[self._uploaded.stdout.length // LINE_BYTES :]

@@ -9,6 +9,7 @@ from drills.bench import reboot
 from tidepool.drivers.sandbox.guards import signal_watch
 from tidepool.host.lending import owner, status
 from tidepool.model.spec import JobSpec
+from tidepool.model.views import Role
 from tidepool.node.folder import Layout
 
 AS_IF_FULL = """
@@ -73,3 +74,24 @@ def test_nor_does_an_end_or_a_reclaim_just_as_it_begins_with_no_server_in_reach(
     world.pool.resume(*servers)
     world.until(lambda: let_it_end() or world.status(job).state == "succeeded")
     assert b"".join(world.client.logs(job)).startswith(before) and (before == first) == (then == "reclaim")
+
+
+def test_a_parked_job_goes_on_with_no_broker_to_take_its_output(up):
+    world = up(labs=[f'labels = ["{reboot.LABEL}"]', "", ""])
+    [job] = reboot.start_jobs(world.client, 1, 1, every=1000.0)
+    world.status(job, lambda view: view.saved_checkpoint)
+    node, brokers = world.node("lab1-host1"), [each.name for each in world.pool.with_role(Role.BROKER)]
+    (spool,) = node.glob("data/work/*/stdout")
+    with spool.open("rb") as printed:
+        world.pool.pause(*brokers)
+        printed.seek(0, os.SEEK_END)
+        world.until(lambda: spool.stat().st_size > printed.tell())
+        world.pool.reboot("lab1-host1")
+        world.until(
+            lambda: any(each != spool and each.stat().st_size for each in node.glob("data/work/*/stdout"))
+        )
+        printed.seek(0)
+        before = printed.read()
+    world.pool.resume(*brokers)
+    world.status(job, lambda view: view.state == "running" and view.epoch > 1)
+    assert b"".join(world.client.logs(job)).startswith(before)

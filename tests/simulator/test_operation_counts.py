@@ -10,8 +10,8 @@ from drills.bench.operations import Counts, count, record_runs
 MOST = {
     "start": Counts(reports=3, orders=3, looks=5, writes=2),
     "save": Counts(reports=4, orders=8, looks=7, writes=1),
-    "restore": Counts(reports=4, orders=7, looks=9, writes=3),
-    "reboot": Counts(reports=12, orders=16, looks=20, writes=4),
+    "restore": Counts(reports=4, orders=5, looks=9, writes=3),
+    "reboot": Counts(reports=12, orders=13, looks=19, writes=3),
 }
 
 

@@ -133,8 +133,9 @@ def test_status_names_the_draft_that_a_job_is_restored_from():
     pool.extra_prepare_seconds = 5.0
     reboot_all(pool, job)
     pool.until(lambda: pool.status(job).reason.startswith("Being restored"), 400)
-    assert f"from checkpoint {record(pool, job).draft.number}, a draft" in pool.status(job).reason
+    reason = pool.status(job).reason
     assert repeated(pool, job) == 0
+    assert f"from checkpoint {history(pool, job)[1].resumed_from}, a draft" in reason
     assert "lost" not in history(pool, job)[0].ended
 
 

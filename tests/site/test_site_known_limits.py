@@ -73,9 +73,7 @@ def test_a_controller_that_restarted_before_a_cut_restores_a_lost_job(seconds):
     pool.until(lambda: len(pool.starts(job)) == 2, 600)
 
 
-@pytest.mark.parametrize(
-    "seconds", [30, pytest.param(2, marks=open_bug("11211: only the vault can take its output"))]
-)
+@pytest.mark.parametrize("seconds", [30, 2])
 def test_a_job_that_is_parked_early_in_a_cut_repeats_nothing(seconds):
     pool = Pool(grid("north", 5, 2), imitates_snapshots=True)
     job = pool.saved_job(checkpoint_every=600.0)

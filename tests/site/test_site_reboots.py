@@ -11,6 +11,7 @@ from tests.chaos.scripted import LONG, Pool
 from tidepool.host.core.events import Going, Lending
 from tidepool.model.fleet import CampusPlan, LabPlan
 from tidepool.model.job import Cause, Outcome
+from tidepool.model.site_messages import Claim
 
 HEAVY = replace(LONG, size=32 * MIB, delta_size=32 * MIB)
 AS_GOOD = {"erased_seconds_a_gigabyte": 0.0, "erased_copy_seconds": 0.0}  # so that erased labs are used
@@ -254,3 +255,13 @@ def test_an_end_that_is_parked_after_it_was_saved_unheard_does_not_hold_its_job_
     pool.run(10)
     runner.start()
     pool.until_state(job, "succeeded", 300)
+
+
+def test_a_parked_job_is_claimed_with_no_write_before():
+    job = with_an_old_save(pool := new_pool())
+    reboot_all(pool, job)
+    pool.run(100)
+    changes = []
+    pool.on_change = lambda change: changes.append(change.action)
+    assert repeated(pool, job) == 0
+    assert next(type(each) for each in changes if not getattr(each, "is_remark", False)) is Claim

@@ -7,7 +7,7 @@ from operator import attrgetter
 from msgspec.structs import replace
 
 from tidepool.model.host_messages import Ask, Holding, InstanceReport, News, Phase
-from tidepool.model.job import FINAL_STATES, Cause, JobRecord, JobState
+from tidepool.model.job import EPOCHS_PER_ERA, FINAL_STATES, Cause, JobRecord, JobState
 from tidepool.model.line import drafted_seconds, joined, placements_of, trials_of
 from tidepool.model.reasons import NO_HOLDERS
 from tidepool.model.site_messages import JobNews
@@ -304,13 +304,22 @@ def _for_runner(record: JobRecord, instance: InstanceReport) -> object:
     return record.needs, record.time_limit, instance.stays_stopped and record.reason_code in NO_HOLDERS
 
 
+def _is_mere_holder(holding: Holding, old: JobRecord, new: JobRecord) -> bool:
+    """It has only the saved checkpoint, which it keeps whoever runs the job."""
+    if holding.instance or holding.in_memory or holding.parked or holding.ahead or holding.is_checking:
+        return False
+    is_same_era = old.last_epoch // EPOCHS_PER_ERA == new.last_epoch // EPOCHS_PER_ERA
+    is_same = is_same_era and (old.saved, old.campus) == (new.saved, new.campus)
+    return is_same and all(each == old.checkpoint or old.has_outlived(each) for each in holding.copies)
+
+
 def _concerns(holding: Holding, old: JobRecord, new: JobRecord) -> bool:
     if new.state in FINAL_STATES and (new.is_settled or old.state is not new.state):
         return True
     if holding.instance and _for_runner(old, holding.instance) != _for_runner(new, holding.instance):
         return True
     kept = (*holding.copies, *holding.in_memory)
-    if _for_hosts(old) != _for_hosts(new):
+    if _for_hosts(old) != _for_hosts(new) and not _is_mere_holder(holding, old, new):
         # A recovery can go back to a copy that was only a delta base.
         is_of_use = not all(old.has_outlived(each) and new.has_outlived(each) for each in kept)
         return holding.instance is not None or is_of_use

@@ -108,15 +108,12 @@ class Spool:
             self._waiting.reschedule(0)
         self.may_carry = may_carry
 
-    def carry(self, positions: OutputPositions, unasked: int = 0) -> bool:
-        """Makes the segments up to there if they are few, and it may or they fit in `unasked` bytes.
-
-        Hold `turn`. Blocks.
-        """
+    def carry(self, positions: OutputPositions, *, anyway: bool = False) -> bool:
+        """Makes the segments up to there, if it may and they are few. Hold `turn`. Blocks."""
         ends = self._ends(positions)
         size = sum(end - self._uploaded_of(stream) for stream, end in ends.items())
-        most = MOST_CARRIED_BYTES if self.may_carry else unasked
-        if size + sum(len(each.blob) for each in self.carried) > most:
+        size += sum(len(each.blob) for each in self.carried)
+        if not (self.may_carry or anyway) or size > MOST_CARRIED_BYTES:
             return False
         for stream, end in ends.items():
             head, checksum, made = self._uploaded.head(stream), self._checksums[stream], []

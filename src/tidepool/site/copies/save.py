@@ -199,6 +199,9 @@ class SaveState:
     def runner_met(self, safe_at: float) -> None:
         self.safe_at = safe_at
 
+    def parked_found(self, capture: Capture) -> None:
+        self.latest = capture
+
     def runner_is_well(self) -> None:
         self.has_runner_gone, self.held_back, self.forgone = False, Stopwatch(), set()
 

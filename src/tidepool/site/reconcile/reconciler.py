@@ -61,8 +61,14 @@ class Reconciler:
                 self.exports.step(job)
             if not job.changing:
                 self._step(job)
+                if self._is_at_rest(job):
+                    job.deadline = inf  # the timers of what is over would each cost a look
         self._keeper.follow_gate(job)
         return clock.deadline
+
+    def _is_at_rest(self, job: Job) -> bool:
+        is_busy = job.changing or job.run.candidate or job.save.capture or self._transfers.of(job)
+        return job.run.phase is RunPhase.RUNNING and not is_busy
 
     def transfer_failed(self, job: Job, reporter: Host, failure: TransferFailed) -> None:
         """Of a checkpoint, or of inputs, whose id is their rendezvous's token."""

@@ -4,7 +4,7 @@
 |---------------------------------|----------------------------------------------------------------------|
 | is leaving                      | is saved elsewhere if that is quicker, or is the only way            |
 | is due back, with the job       | waits for it, unless another host has its last capture               |
-| is back, with the job parked    | has that capture made its draft, which outranks any older            |
+| is back, with the job parked    | goes on from that capture, which outranks any older draft            |
 | is gone                         | waits for a peer that is due back with its draft                     |
 """
 
@@ -184,7 +184,7 @@ class Returns:
         return any(not host.back_in and host.since < runner.leaves_since for host in sources)
 
     def _takes_up(self, job: Job, runner: Host, parked: Parked) -> bool:
-        """Makes the capture the job's draft. From then on it is resumed from like any other."""
+        """Makes the capture an origin like any other. One that must wait or travel becomes the draft."""
         state, record, now = self._state, job.record, self._state.clock.now
         is_named = parked.checkpoint == record.draft
         if is_named and (job.save.known(record.draft) or record.draft_proposal):
@@ -192,11 +192,17 @@ class Returns:
         work = record.ran_seconds + parked.ran_seconds - job.saved_seconds
         if parked.proposal is None:  # its output is on its way to the vault
             return not state.clock.reached(runner.since + max(work, LONGEST_CHECK_SECONDS))
+        is_next = parked.checkpoint.number == record.next_number or parked.checkpoint == record.skipped
+        if is_next and runner.takes_more and (job.run.kept_slot is runner or job.is_prepared_on(runner)):
+            if not (job.save.latest and job.save.latest.proposal == parked.proposal) or job.save.capture:
+                self._set_aside(job)
+                job.save.parked_found(Capture(parked.proposal, now))
+            return False  # it goes on where it is, and the claim names it
         self._set_aside(job)
         if is_named:
             job.save.draft_found(Capture(parked.proposal, now))
             return False
-        if parked.checkpoint.number == record.next_number or parked.checkpoint == record.skipped:
+        if is_next:
             state.change(job, Skip(parked.checkpoint, 0.0, parked.proposal))
         elif parked.follows and parked.follows.number == record.next_number:
             state.change(job, Skip(parked.follows, keeps_draft=runner.knows_skips))
