@@ -2,8 +2,10 @@
 
 import asyncio
 import logging
+from bisect import bisect_left
 from collections.abc import Callable, Iterable
 from contextlib import suppress
+from operator import attrgetter
 from pathlib import Path
 from typing import NoReturn
 
@@ -18,6 +20,7 @@ from tidepool.node.checked_file import read_checked, write_checked
 WRITE_EVERY_SECONDS = 1.0
 
 log = logging.getLogger(__name__)
+_number = attrgetter("number")
 
 
 class _Revocations(Struct, frozen=True):
@@ -53,8 +56,11 @@ class StampFile:
 
     def keep(self, revocations: Iterable[Revocation]) -> None:
         if news := list(revocations):
-            by_number = {each.number: each for each in (*self.revocations, *news)}
-            self.revocations = tuple(by_number[number] for number in sorted(by_number)[-KEPT_REVOCATIONS:])
+            # Each cancel comes by itself, so what is before it is not sorted again.
+            old = bisect_left(self.revocations, min(map(_number, news)), key=_number)
+            later = {each.number: each for each in (*self.revocations[old:], *news)}
+            kept = self.revocations[:old] + tuple(sorted(later.values(), key=_number))
+            self.revocations = kept[-KEPT_REVOCATIONS:]
             self._grown.set()
 
     async def keep_written(self, latest: Callable[[], Stamp | None]) -> NoReturn:
