@@ -6,6 +6,7 @@ import pytest
 from tests.broker_core.harness import Pool
 from tidepool.broker.core.schema import Appointment
 from tidepool.model import site_messages as site
+from tidepool.model.fleet import GBIT, CampusPlan
 from tidepool.model.host_messages import Welcome
 from tidepool.model.views import Member, Role
 
@@ -89,6 +90,31 @@ def test_a_lagging_new_leader_waits_for_the_last_controller(pool):
     lag(pool, 8)
     connect(pool, "north")
     assert appointments(pool) == before
+
+
+def test_a_deputy_need_not_wait_for_a_controller_that_the_new_leader_heard_fall_silent(pool):
+    before = postings(pool)
+    pool.restart()
+    pool.core.note_lost_controller("north-site")
+    pool.core.note_lag()
+    connect(pool, "south")
+    assert postings(pool) == before
+    connect(pool, "west")
+    assert postings(pool)["north"][0] == "west:1"
+
+
+def test_the_others_keep_their_whole_grace_when_one_is_known_to_be_lost(pool):
+    pool.restart()
+    pool.core.note_lost_controller("north-site")
+    connect(pool, "west")
+    pool.wait(1.8)
+    assert [postings(pool)[each][0] for each in ("north", "south")] == ["west:1", "south:1"]
+
+
+def test_a_deputy_is_not_behind_a_thin_uplink_while_another_has_a_wide_one(pool):
+    pool.core.members.apply_plans((CampusPlan("west", uplink=GBIT // 10),))
+    pool.wait(1)
+    assert postings(pool)["north"] == ("north:1", "south:1")
 
 
 def test_a_dead_controller_is_replaced_however_long_the_broker_lags(pool):

@@ -16,11 +16,13 @@ from tidepool.broker.core import BrokerCore, recover
 from tidepool.broker.core.recovery.merging import merge
 from tidepool.broker.core.recovery.trust import review_of
 from tidepool.broker.core.schema import ONLY, Table
+from tidepool.broker.head_start import HeadStart
 from tidepool.broker.ledger.checksum import CheckedTerm, last_term_was_checked
 from tidepool.broker.ledger.cold import ColdTerm, Store, whole
 from tidepool.broker.ledger.interface import Ledger, Record, Term, TermLost, read_all
 from tidepool.broker.recovery import Notes
 from tidepool.broker.tasks import first_of, until
+from tidepool.broker.vigil import Vigil
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.fleet import HostInfo
 from tidepool.model.host_messages import Inspect, Tail
@@ -55,6 +57,8 @@ class Leadership:
         self._notes = notes
         self._store = store
         self.chores = Chores()
+        self.head_start = HeadStart(build_core, store.read)
+        self.vigil = Vigil()
         self._patience = DESERTED_SECONDS
         self._commit_loop: CommitLoop | None = None
         self._to_merge: dict[str, list[Record]] = {}  # set-aside ledgers, for the next term to begin with
@@ -90,6 +94,10 @@ class Leadership:
         if self._commit_loop and self._commit_loop.serves_every_campus:
             self._takeover_ends = 0.0
         return time.monotonic() < self._takeover_ends
+
+    def tell_of_lost_controller(self) -> None:
+        with suppress(TidepoolError):
+            self.commit_loop().apply(lambda core: core.note_lost_controller(self.vigil.lost))
 
     def commit_loop(self) -> CommitLoop:
         if self._commit_loop is None:
@@ -223,7 +231,7 @@ class Leadership:
     ) -> None:
         async def load() -> CommitLoop:
             log.info("Reading the ledger for term %s", term.id)
-            core = await asyncio.to_thread(self._build_core, await read_all(term), term.id)
+            core = await self.head_start.core_for(await read_all(term), term.id)
             core.file_is_unused, core.is_resting = term.has_let_go, self.chores.is_resting
             loaded = CommitLoop(core, term, on_durable)
             loaded.apply(prepare)
@@ -247,6 +255,7 @@ class Leadership:
             self._notes.clear_recovery()
         log.info("Leading in term %s", term.id)
         self._commit_loop = commit_loop
+        self.tell_of_lost_controller()
         self._began.set()
         try:
             await first_of(

@@ -111,6 +111,7 @@ class LedgerService:
                 keeper.run(),
                 spared.keep_tidy(),
                 ledger.replica.keep_current(),
+                self._leadership.head_start.keep_ready(ledger.foresee),
                 keep_merging(self._folder, self._peers, self.handover, self._leadership),
                 self._lead_while_enrolled(spared, keeper),
             )

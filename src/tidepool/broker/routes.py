@@ -25,6 +25,7 @@ from tidepool.broker.web.results import result_routes
 from tidepool.broker.web.routes import page_routes
 from tidepool.model.errors import Code, Subcode, TidepoolError
 from tidepool.model.routes import REVOKE_MEMBER
+from tidepool.model.site_messages import VIGIL_PATH
 from tidepool.model.upkeep import HEALTH_PATH
 from tidepool.net.http import require_member
 from tidepool.net.identity import Role
@@ -70,6 +71,7 @@ class Routes:
         app.add_routes([*page_routes(), *result_routes(vault.reach)])
         app.router.add_get(HEALTH_PATH, health.answer)
         app.router.add_get(sites.PATH, partial(sites.serve_site, self._leadership, self._ledger.echo))
+        app.router.add_get(VIGIL_PATH, self._leadership.vigil.serve)
         app.router.add_post(peers.PATH, self._answer_peer)
         app.router.add_post(peers.DIAL_BACK_PATH, self._peers.dial_back)
         app.router.add_get(handover.PATH, self._hand_over_ledger)

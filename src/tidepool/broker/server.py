@@ -103,6 +103,7 @@ class Broker:
                 self._ledger.run(self._forwarder.follow),
                 self._keep_in_step(),
                 self._watch_machine(),
+                self._leadership.vigil.run(self._leadership.tell_of_lost_controller),
                 *(keep_sending(self._leadership, channel) for channel in Channel),
                 self._peers.run(),
                 self._ledger.echo.run(),

@@ -26,6 +26,7 @@ from tidepool.model.spec import JobSpec, Origin, Resources
 
 MOST_MISFITS = 8  # on one campus
 MOST_WHY = 300  # characters, in a trial's part of a record
+VIGIL_PATH = "/vigil"  # on every broker, for nothing but a controller's beats
 SITE_BEAT_SECONDS = 0.5
 SITE_SILENCE_SECONDS = 2.0  # after this, either end gives the connection up
 # Each counts silence in its own beats, so that time for which it was itself paused or busy does not count.

@@ -244,6 +244,10 @@ class BrokerCore:
         """The shell is behind with its work, so a controller's absence may be our own fault."""
         self._assignments.note_lag()
 
+    def note_lost_controller(self, name: str | None) -> None:
+        """This broker has itself heard it fall silent, perhaps before it led."""
+        self._assignments.note_lost(name)
+
     @property
     def seconds_deserted(self) -> float:
         """For which no controller has come, though none is turned away, and another broker could lead."""

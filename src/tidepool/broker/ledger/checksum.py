@@ -65,11 +65,15 @@ def last_term_was_checked(records: Iterable[Record]) -> bool:
     return bool(last) and len(max(last, key=last.__getitem__)) != _UNCHECKED_TERM_KEY_LENGTH
 
 
+def checked_id(term: str) -> str:
+    return f"{term}-checked"
+
+
 class CheckedTerm:
     """Verifies what it reads, and keeps the checksum up. Read through it before writing through it."""
 
     def __init__(self, term: Term) -> None:
-        self.id = f"{term.id}-checked"
+        self.id = checked_id(term.id)
         self.gather_seconds = term.gather_seconds
         self._term = term
         self._checksum: Checksum

@@ -12,7 +12,7 @@ leader's next write or confirmation is the barrier of its last.
 import asyncio
 import secrets
 import time
-from collections.abc import AsyncIterator, Callable, Iterator, Sequence
+from collections.abc import AsyncIterator, Callable, Iterable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from functools import partial
 from itertools import pairwise
@@ -46,6 +46,7 @@ _CHECKSUM = RECORDS + checksum.KEY.encode()
 
 SILENCE_SECONDS = 1.5
 ENDED_SECONDS = 0.5  # of silence, from one whose machine says that its process is not there
+DOUBTED_SECONDS = 0.5  # of silence, after which a follower gets ready
 POLL_SECONDS = 0.1
 STEADY_SECONDS = 0.7  # of prompt answers in a row, so that the leader had a working ledger to beat in
 PROMPT_SECONDS = 0.5
@@ -72,10 +73,11 @@ async def record_pages(
 
 async def all_records(gateway: Gateway) -> list[Record]:
     """As one member has them at one moment, while writes go on."""
-    return [
-        (decode_key(key.removeprefix(RECORDS)), value)
-        for key, value in (await gateway.snapshot(RECORDS)).items()
-    ]
+    return _as_records((await gateway.snapshot(RECORDS)).items())
+
+
+def _as_records(pairs: Iterable[tuple[bytes, bytes]]) -> list[Record]:
+    return [(decode_key(key.removeprefix(RECORDS)), value) for key, value in pairs]
 
 
 async def _read_side_by_side(gateway: Gateway) -> list[list[Record]]:
@@ -124,6 +126,7 @@ class EtcdLedger:
         self._on_leader = on_leader
         self._refuses_connections = refuses_connections
         self._vacant_at: int | None = None  # so that of two who saw one vacancy, only one takes it
+        self._next_term, self._foreseen_at = secrets.token_hex(8), -inf
         self.replica = Replica(gateway, RECORDS, WRITTEN + b"\0")
 
     async def vacancy(self) -> None:
@@ -151,12 +154,23 @@ class EtcdLedger:
                     return
             await asyncio.sleep(POLL_SECONDS)
 
+    async def foresee(self) -> tuple[str, list[Record]]:
+        """Waits until the leader's beats are late. Gives the id and the likely records of our next term."""
+        while True:
+            await asyncio.sleep(POLL_SECONDS)
+            if self._foreseen_at < self.replica.changed_at < time.monotonic() - DOUBTED_SECONDS:
+                self._foreseen_at = self.replica.changed_at
+                with suppress(LedgerDamaged):
+                    if records := _as_records(self.replica.as_it_stands()):
+                        return self._next_term, records
+
     async def take(self) -> "EtcdTerm":
         revision, self._vacant_at = self._vacant_at, None
         with _lost_if_unanswered():
             if revision is None:
                 revision, _ = await self._holder()
-            term = EtcdTerm(self._gateway, self._open_another, self._address, self.replica)
+            term_id, self._next_term = self._next_term, secrets.token_hex(8)
+            term = EtcdTerm(term_id, self._gateway, self._open_another, self._address, self.replica)
             await term.begin(revision)
         return term
 
@@ -174,9 +188,9 @@ class EtcdTerm:
     gather_seconds = 0.015
 
     def __init__(
-        self, gateway: Gateway, open_another: OpenGateway, address: Address, replica: Replica
+        self, term_id: str, gateway: Gateway, open_another: OpenGateway, address: Address, replica: Replica
     ) -> None:
-        self.id = secrets.token_hex(8)
+        self.id = term_id
         self._replica = replica
         self._gateway = gateway
         self._open_another = open_another
@@ -223,8 +237,7 @@ class EtcdTerm:
         return outcome
 
     async def pages(self) -> AsyncIterator[list[Record]]:
-        pairs = await self._replica.hand_over(WRITTEN, self._mark())
-        known = [(decode_key(key.removeprefix(RECORDS)), value) for key, value in pairs or ()]
+        known = _as_records(await self._replica.hand_over(WRITTEN, self._mark()) or ())
         for page in await aside(self._open_another, partial(self._read_through, known)):
             yield page
 

@@ -5,7 +5,9 @@ it as it would what it had read. See journal/failover-at-scale.md.
 """
 
 import asyncio
+import time
 from contextlib import suppress
+from math import inf
 from typing import NoReturn
 
 from tidepool.broker.ledger.gateway import Gateway, Range
@@ -21,6 +23,7 @@ class Replica:
         self._gateway = gateway
         self._prefix, self._end = prefix, end
         self._pairs: dict[bytes, bytes] | None = None
+        self.changed_at = inf  # by the latest write that it has followed
         self._changed = asyncio.Event()
         self._is_wanted = asyncio.Event()
         self._following: asyncio.Task[None] | None = None
@@ -48,7 +51,14 @@ class Replica:
             self._is_wanted.clear()
             if self._following:
                 self._following.cancel()
-        return None if pairs is None else [(k, pairs[k]) for k in sorted(pairs) if k.startswith(self._prefix)]
+        return None if pairs is None else self._listed(pairs)
+
+    def as_it_stands(self) -> list[tuple[bytes, bytes]]:
+        """Likewise, or none while it has no copy."""
+        return self._listed(self._pairs or {})
+
+    def _listed(self, pairs: dict[bytes, bytes]) -> list[tuple[bytes, bytes]]:
+        return [(key, pairs[key]) for key in sorted(pairs) if key.startswith(self._prefix)]
 
     async def _follow(self) -> None:
         """One member throughout, and afresh after any break, as it may have been rebuilt meanwhile."""
@@ -64,7 +74,8 @@ class Replica:
                             pairs.pop(event.kv.key, None)
                         else:
                             pairs[event.kv.key] = event.kv.value
+                    self.changed_at = time.monotonic()
                     self._changed.set()
         finally:
-            self._pairs = None
+            self._pairs, self.changed_at = None, inf
             self._changed.set()

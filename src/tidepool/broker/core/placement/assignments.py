@@ -27,6 +27,8 @@ from tidepool.model.site_messages import (
     Roster,
 )
 
+DEPUTYS_UPLINK = 0.25  # of the campus's own, if any has that: hellos, orders and relayed copies all cross it
+
 
 @dataclass(frozen=True)
 class Controller:
@@ -70,6 +72,7 @@ class Assignments:
         }
         self.connected: dict[str, Controller] = {}
         self._awaited: set[str] = set()  # controllers that keep their campuses until `_patient_until`
+        self._lost: str | None = None  # one of those, for which its deputy need not wait
         self._patient_until = 0.0
         self._awaited_since = 0.0
         self._reviewed_at = clock.now
@@ -146,6 +149,11 @@ class Assignments:
         limit = self._awaited_since + self._settings.lagging_grace_seconds
         self._patient_until = min(now + self._settings.controller_grace_seconds, limit)
 
+    def note_lost(self, name: str | None) -> None:
+        self._lost = name
+        if name in self._awaited:
+            self.review()
+
     def review(self, announce: bool = False) -> None:
         """Brings appointments and routes into line with who is connected."""
         self._notice_pause()
@@ -187,9 +195,10 @@ class Assignments:
         if not (appointment and current):
             able = list(self.connected.values())
             local = [each for each in able if each.home == campus]
-            if not able or (appointment and appointment.controller in self._awaited):
-                return None
             deputy = [each for each in able if appointment and each.address == appointment.deputy]
+            name = appointment and appointment.controller
+            if not able or (name in self._awaited and not (deputy and name == self._lost)):
+                return None
             return _least_loaded(deputy or local or able, self._loads())
         if current.home != campus:
             wait = self._settings.homecoming_seconds if appointment.has_been_home else 0.0
@@ -215,7 +224,9 @@ class Assignments:
             appointment, deputy = self.appointments[campus], None
             able = [c for c in self.connected.values() if c.name != appointment.controller]
             if able:
-                chosen = _least_loaded([each for each in able if each.home == campus] or able, loads)
+                least = self._members.plan(campus).uplink * DEPUTYS_UPLINK
+                wide = [each for each in able if self._members.plan(each.home).uplink >= least]
+                chosen = _least_loaded([each for each in able if each.home == campus] or wide or able, loads)
                 loads[chosen.name] += self._size(campus)
                 deputy = chosen.address
             if self.connected and deputy != appointment.deputy:

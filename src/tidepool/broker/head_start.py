@@ -1,0 +1,70 @@
+"""A follower builds its core while it is still giving a silent leader time. See journal/failover-at-scale.md.
+
+That core is used only if the new term then reads, and checks, exactly the records that it was built from.
+"""
+
+import asyncio
+import logging
+import time
+from collections.abc import Awaitable, Callable
+from typing import NamedTuple, NoReturn
+
+from tidepool.broker.core import BrokerCore
+from tidepool.broker.ledger import checksum
+from tidepool.broker.ledger.cold import Read, whole
+from tidepool.broker.ledger.interface import Record
+from tidepool.node.heap import put_off_collections
+
+KEPT_SECONDS = 3.0  # once built. Its clock has stood still since.
+BUSY_SHARE = 0.05  # of a core, that a leader which is often late may cost
+
+log = logging.getLogger(__name__)
+
+
+class _Early(NamedTuple):
+    term: str
+    records: list[Record]
+    core: asyncio.Future[BrokerCore | None]
+
+
+class HeadStart:
+    def __init__(self, build_core: Callable[[list[Record], str], BrokerCore], read: Read) -> None:
+        self._build_core = build_core
+        self._read = read
+        self._early: _Early | None = None
+
+    async def core_for(self, records: list[Record], term: str) -> BrokerCore:
+        early, self._early = self._early, None
+        if early and (early.term, early.records) == (term, records) and (core := await early.core):
+            log.info("Its core was built during the last leader's silence")
+            return core
+        return await asyncio.to_thread(self._build_core, records, term)
+
+    async def keep_ready(self, foresee: Callable[[], Awaitable[tuple[str, list[Record]]]]) -> NoReturn:
+        """`foresee` waits until a term is likely to be ours soon, and gives its id and its records."""
+        while True:
+            term, stored = await foresee()
+            put_off_collections()
+            began = time.monotonic()
+            try:
+                await self._begin(checksum.checked_id(term), stored)
+                seconds = time.monotonic() - began
+                del stored
+                await asyncio.sleep(KEPT_SECONDS)
+            finally:
+                self._early = None
+            await asyncio.sleep(seconds / BUSY_SHARE)
+
+    async def _begin(self, term: str, stored: list[Record]) -> None:
+        def build() -> BrokerCore | None:
+            try:
+                return self._build_core(records, term)
+            except Exception:  # nothing has checked these records. The term will, and say what is wrong.
+                return None
+
+        try:
+            records = await whole([each for each in stored if each[0] != checksum.KEY], self._read)
+        except Exception:
+            return
+        self._early = early = _Early(term, records, asyncio.ensure_future(asyncio.to_thread(build)))
+        await asyncio.wait([early.core])
