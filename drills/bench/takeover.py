@@ -1,6 +1,6 @@
 """Times a deputy's takeover of the biggest campus as if every machine had its own core, on one core.
 
-    python -m drills.bench.takeover [--hosts 4000] [--jobs-a-host 8] [--interval 120] [--outage 2]
+    python -m drills.bench.takeover [--hosts 4000] [--jobs-a-host 8] [--interval 120] [--outage 2] ...
 
 The controller's and the hosts' cores are the product's. The clock is simulated, and moves by the CPU time
 that the controller takes, with a fixed charge for each frame. Hosts and the leader take none.
@@ -94,6 +94,8 @@ class Host(ImitatedHost):
             self._bench.inbox[self].append(message)
         elif isinstance(message, hosts.Holding):
             self.latest[message.job] = message
+            if message.proposal:
+                self._bench.tell_deputy(self, hosts.InHand(message.job, message.proposal.checkpoint))
 
     def hear(self, message: hosts.ToHost) -> None:
         if isinstance(message, hosts.Summons):
@@ -115,7 +117,9 @@ class Host(ImitatedHost):
 
 
 class Bench:
-    def __init__(self, size: int, jobs_a_host: int, interval: float) -> None:
+    def __init__(self, size: int, jobs_a_host: int, interval: float, slowdown: float) -> None:
+        self._slowdown = slowdown
+        self.tell_deputy: Callable[[Host, hosts.InHand], None] = lambda host, capture: None
         self.clock = clock = Clock()
         vars(imitation)["time"] = SimpleNamespace(monotonic=lambda: clock.now)
         self.inbox: defaultdict[Host, list[hosts.FromHost]] = defaultdict(list)
@@ -225,7 +229,7 @@ class Bench:
         self._answers.append(sites.JobNews(record, answers=change.version))
 
     def _now(self) -> float:
-        return self.clock.now + time.thread_time() - self._turn_began + self._charged
+        return self.clock.now + self._slowdown * (time.thread_time() - self._turn_began + self._charged)
 
     @contextmanager
     def _timed(self, step: str) -> Iterator[None]:
@@ -244,6 +248,11 @@ class Bench:
         core.from_broker(sites.Roster((posting,), (ADDRESS,), (), can_save=True), clock.now)
         for name, host in self._hosts.items():
             core.host_awaits_summons(host, name, BIGGEST_CAMPUS)
+        for host in self._hosts.values():
+            for holding in list(host.latest.values()):
+                if holding.proposal:
+                    core.host_has_capture(host, hosts.InHand(holding.job, holding.proposal.checkpoint))
+        self.tell_deputy = core.host_has_capture
         clock.later(outage + TAKEOVER_SECONDS, gc.enable)  # as `put_off_collections` does
         clock.run_until(outage)
         plans = tuple(CampusPlan(campus) for campus in labs_of(1))
@@ -317,11 +326,12 @@ def main() -> None:
     parser.add_argument(
         "--outage", type=float, default=2, help="seconds until the leader appoints the deputy"
     )
+    parser.add_argument("--slowdown", type=float, default=1, help="of the deputy's core, against this one")
     parser.add_argument("--seed", type=int, default=0)
     options = parser.parse_args()
     random.seed(options.seed)
     gc.disable()
-    bench = Bench(options.hosts, options.jobs_a_host, options.interval)
+    bench = Bench(options.hosts, options.jobs_a_host, options.interval, options.slowdown)
     gc.freeze()  # the hosts are not the controller's to walk
     gc.set_threshold(SERVER_GC_OBJECTS)
     bench.take_over(options.outage)

@@ -12,7 +12,21 @@ from tidepool.host.servers import line, pulse
 from tidepool.host.servers.link import ControllerLink
 from tidepool.host.servers.memory import Memory
 from tidepool.model.fleet import Offer, Room
-from tidepool.model.host_messages import Ask, Beat, FromHost, Hello, Summons, TurnAway, Vitals, Welcome
+from tidepool.model.host_messages import (
+    Ask,
+    Beat,
+    FromHost,
+    Hello,
+    Holding,
+    InHand,
+    InstanceReport,
+    Phase,
+    Summons,
+    TurnAway,
+    Vitals,
+    Welcome,
+)
+from tidepool.model.job import Checkpoint, Output, Proposal
 from tidepool.model.spec import Resources
 from tidepool.net.channel import SMALL_FRAME_BYTES, accept
 from tidepool.net.http import client_session, serve
@@ -129,6 +143,19 @@ async def test_a_summons_moves_the_host_on_the_idle_connection_and_ends_the_old_
     idle.send(Ask("7"))
     assert await host.orders.get() == Ask("7")
     assert deputy.calls.empty()
+
+
+async def test_a_deputy_hears_of_captures_only_if_it_can_read_that(served):
+    link, host, channel, home, deputy = served
+    for listens in (False, True):
+        channel.send(Welcome(1, (home.address,), (), deputy=deputy.address, deputy_listens=listens))
+        channel.send(Ask("7"))
+        await host.orders.get()
+        await until(lambda: link._deputy.is_ready)
+        proposal = Proposal(checkpoint := Checkpoint(1, listens + 1, "root"), Output(), (), 1, 1, 0.0, 1.0)
+        link.send(Holding("7", "run", 1))
+        link.send(Holding("7", "run", 2, InstanceReport("ticket", Phase.RUNNING, None, proposal=proposal)))
+    assert await (await deputy.idle_calls.get()).heard.get() == InHand("7", checkpoint)
 
 
 async def test_a_summoned_host_dials_no_other_controller_while_it_awaits_its_welcome(served, monkeypatch):

@@ -2,10 +2,12 @@
 
 from random import Random
 
+from msgspec.structs import replace
+
 from drills.chaos.layout import SLOT, grid
 from drills.chaos.program import Program
 from tidepool.model.fleet import CampusPlan, HostInfo, Peer, Room
-from tidepool.model.host_messages import Abort, Hello, Summons, Transfer, TurnAway, Vitals
+from tidepool.model.host_messages import Abort, Hello, InHand, Summons, Transfer, TurnAway, Vitals
 from tidepool.model.job import Checkpoint, JobRecord, JobState, Placement, Stamp
 from tidepool.model.site_messages import Assign, ControllerAssignment, JobNews, Roster, Tell, ToCampus
 from tidepool.policy.tuning import Tuning
@@ -14,6 +16,11 @@ from tidepool.site.waiting_room import MOST_UNANSWERED
 
 HOSTS = tuple(HostInfo(each.name, each.campus, each.lab) for each in grid("north", 3, 100))
 NAMES = [host.name for host in HOSTS]
+DRAFT, NEXT = Checkpoint(1, 1, "draft"), Checkpoint(1, 2, "next")
+
+
+def hosts_of(job):
+    return NAMES[job::100]
 
 
 def post(core, posting):
@@ -42,10 +49,29 @@ def test_runners_and_holders_are_summoned_first_and_absent_hosts_hold_nobody_up(
     assign = Assign((CampusPlan("north"),), HOSTS, (JobNews(record, Program().spec()),))
     post(core, ControllerAssignment("north", 2, "me", yours=True))
     core.from_broker(ToCampus("north", 2, Stamp(1, "term", ""), (assign,)), 0.0)
-    first, rest = sent(core), sent(core, 0.3)
+    first, rest = sent(core), [each for check in range(1, 11) for each in sent(core, 0.3 * check)]
     assert [each.connection for each in first[:3]] == needed
     assert len(first) == MOST_UNANSWERED
     assert sorted(first + rest) == sorted((name, Summons()) for name in NAMES)
+
+
+def test_the_hosts_of_jobs_with_a_capture_in_hand_go_first_and_the_longest_waiting_before_the_rest():
+    core, jobs = deputising(), []
+    for number in range(100):
+        runner, *holders = hosts_of(number)
+        record = JobRecord(
+            str(number), "ada", 1, JobState.RUNNING, SLOT, campus="north", epoch=1, last_epoch=1
+        )
+        record = replace(record, runner=Placement(runner, "ticket", 1), holders=holders, draft=DRAFT)
+        jobs.append(JobNews(record, Program().spec()))
+    for number, checkpoint in ((80, DRAFT), (90, NEXT), (70, NEXT), (90, NEXT)):
+        core.host_has_capture(hosts_of(number)[0], InHand(str(number), checkpoint))
+    post(core, ControllerAssignment("north", 2, "me", yours=True))
+    assign = Assign((CampusPlan("north"),), HOSTS, tuple(jobs))
+    core.from_broker(ToCampus("north", 2, Stamp(1, "term", ""), (assign,)), 0.0)
+    assert [each.connection for each in sent(core)[:9]] == hosts_of(90) + hosts_of(70) + hosts_of(0)
+    core.host_has_capture(hosts_of(60)[0], InHand("60", NEXT))
+    assert [each.connection for each in sent(core, 0.3)[:3]] == hosts_of(60)
 
 
 def test_waiting_hosts_are_sent_on_when_another_controller_gets_their_campus():

@@ -22,6 +22,7 @@ def test_a_busy_controller_looks_first_at_jobs_that_stand_still_and_now_and_then
     class Job:
         def __init__(self, kind):
             self.kind, self.is_restore = kind, kind != "new"
+            self.record = SimpleNamespace(saved=None)
             candidate = SimpleNamespace(asked_at=1.0) if kind == "prepared" else None
             self.run = SimpleNamespace(candidate=candidate, leaves_for=None)
             self.pace = SimpleNamespace(draft_interval=0.0, interval=2.0 if kind == "eager" else 600.0)
@@ -40,3 +41,27 @@ def test_a_busy_controller_looks_first_at_jobs_that_stand_still_and_now_and_then
     order = [waiting.pop().kind for _ in jobs]
     assert order == ["prepared", *["lost"] * 3, "sending", "new", "eager", "new", "running"]
     assert not waiting
+
+
+def test_after_a_failover_the_oldest_capture_goes_first_even_if_a_later_one_has_set_out():
+    class Job:
+        def __init__(self, captured_at):
+            self.at, self.record = captured_at, SimpleNamespace(saved=True)
+            self.run = SimpleNamespace(candidate=None, leaves_for=None, capture_of=lambda job: job)
+            self.pace = SimpleNamespace(draft_interval=0.0, interval=600.0)
+
+        def instance_on(self, runner):
+            return SimpleNamespace(proposal=self if self.at else None)
+
+    class Agenda(agenda.Agenda):
+        def _stands_still(self, job):
+            return False
+
+        def _holds_links(self, job):
+            return job.at == 3
+
+    detector = SimpleNamespace(is_in_grace=lambda: True)
+    waiting = Agenda(SimpleNamespace(clock=SimpleNamespace(now=5), detector=detector, runner_of=id), None)
+    for captured_at in (None, 3, 2, 1):
+        waiting.file(Job(captured_at))
+    assert [waiting.pop().at for _ in range(4)] == [1, 2, 3, None]

@@ -132,6 +132,10 @@ class Holding(Message, frozen=True, omit_defaults=True):
     unwritten: tuple[Checkpoint, ...] = ()  # those of `in_memory` for which a `Persist` has failed
     row: Row | None = None  # of its sweep's table, as its instance here has read it
 
+    @property
+    def proposal(self) -> Proposal | None:
+        return self.instance.proposal if self.instance else None
+
 
 class Vitals(Message, frozen=True, omit_defaults=True):
     """Sent when a slot is taken or freed, lending changes, or a figure has moved by a twentieth."""
@@ -239,6 +243,14 @@ class Welcome(Message, frozen=True):
     can_save: bool = False  # not if it or the leader is of 0.4.0, and would forget a snapshot's platform
     is_alone: bool = False  # it has no broker, so the host goes on looking for a controller that has
     is_erased: bool = False  # each boot empties the host's disk
+    deputy_listens: bool = False  # it takes `InHand`, unlike one of 0.6.0
+
+
+class InHand(Message, frozen=True):
+    """Sent only on an idle connection to a deputy, for each capture: it then knows whom to summon first."""
+
+    job: JobId
+    checkpoint: Checkpoint
 
 
 class Summons(Message, frozen=True):
@@ -466,5 +478,5 @@ JobOrder: TypeAlias = (
     | Export
     | WakeHosts
 )
-FromHost: TypeAlias = Hello | Beat | Vitals | Stocked | JobReport
+FromHost: TypeAlias = Hello | Beat | InHand | Vitals | Stocked | JobReport
 ToHost: TypeAlias = Welcome | Summons | TurnAway | Beat | JobOrder

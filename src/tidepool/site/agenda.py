@@ -109,7 +109,12 @@ class Agenda:
         return runner.has_told_of(job.id) if instance is None else instance.ending is not None
 
     def _slack(self, job: Job) -> float:
-        """Saves that have set out are finished before more are begun."""
+        """Saves that have set out are finished before more are begun. After a failover, oldest first."""
+        state = self._state
+        if job.record.saved and state.detector.is_in_grace() and (runner := state.runner_of(job)):
+            instance = job.instance_on(runner)
+            if instance and instance.proposal:
+                return min(0.0, job.run.capture_of(instance.proposal).at - state.clock.now)
         if self._holds_links(job):
             return 0.0
         interval = job.pace.draft_interval or job.pace.interval or job.spec.checkpoint_every

@@ -15,6 +15,8 @@ from tidepool.model.host_messages import (
     Beat,
     FromHost,
     Hello,
+    Holding,
+    InHand,
     Prepare,
     Summons,
     ToHost,
@@ -45,7 +47,7 @@ from tidepool.site.campus import CampusCore
 from tidepool.site.fleet import Host
 from tidepool.site.relay_shares import RelayShares
 from tidepool.site.session import CONNECTED_AGAIN, LOST_WRITES, REPLACED, REVOKED, Connection, Session
-from tidepool.site.waiting_room import WaitingRoom, most_needed_first
+from tidepool.site.waiting_room import WaitingRoom
 
 MANY_HOSTS = 1500  # later hosts ask for fewer answers to their beats, which are much of our work
 ORPHAN_SECONDS = 10.0  # without a broker for this long, another controller may have been given our campuses
@@ -218,6 +220,15 @@ class ControllerCore:
         if campus in self._generations:
             self._room.call(campus, [name])
 
+    def host_has_capture(self, connection: Connection, capture: InHand) -> None:
+        """One that awaits its summons."""
+        if (campus := self._room.note(connection, capture)) and campus in self._generations:
+            self._hurry(self._campuses[campus], capture.job)
+
+    def _hurry(self, campus: CampusCore, job: JobId) -> None:
+        if known := campus.state.jobs.get(job):
+            self._room.hurry(campus.state.fleet.campus, known.ledger)
+
     def host_connected(
         self,
         connection: Connection,
@@ -257,10 +268,13 @@ class ControllerCore:
             Probe(connection, campus, name, address),
         ]
         core.host_joined(host, hello, address, now)
+        for each in hello.holdings if self._room.is_summoning else ():
+            if each.proposal:
+                self._hurry(core, each.job)
 
     def from_host(self, connection: Connection, message: FromHost, now: float) -> None:
         session = self._open.get(connection)
-        if session is None or isinstance(message, Hello):
+        if session is None or isinstance(message, Hello | InHand):
             return
         session.heard_at = now
         if not session.host.in_touch:
@@ -275,6 +289,8 @@ class ControllerCore:
                 self._effects.append(ToConnection(connection, message))
         else:
             session.campus.host_said(session.host, message, now)
+            if self._room.is_summoning and isinstance(message, Holding) and message.proposal:
+                self._hurry(session.campus, message.job)
 
     def host_disconnected(self, connection: Connection, now: float) -> None:
         """The agent may have ended or may only be looking for another controller. Its port tells which."""
@@ -406,7 +422,7 @@ class ControllerCore:
             self._place_servers()
         if self._shown:
             self._campuses[name].witness(self._shown)
-        self._room.call(name, most_needed_first(assign))
+        self._room.call_all(name, assign)
 
     def _place_servers(self) -> None:
         for posting in self._roster.postings:
@@ -490,6 +506,7 @@ class ControllerCore:
             roster.can_save,
             is_alone=self._campuses[campus].state.is_alone,
             is_erased=session.is_erased,
+            deputy_listens=True,
         )
         return ToConnection(session.connection, welcome)
 

@@ -17,12 +17,13 @@ from aiohttp import web
 from msgspec.structs import replace
 
 from tidepool.model.errors import UNEXPECTED, Code, TidepoolError
-from tidepool.model.host_messages import Beat, FromHost, Hello, ToHost, TurnAway
+from tidepool.model.host_messages import Beat, FromHost, Hello, InHand, ToHost, TurnAway
 from tidepool.model.ids import Address
 from tidepool.model.site_messages import (
     SILENT_BEATS,
     SITE_BEAT_SECONDS,
     SITE_SILENCE_SECONDS,
+    VIGIL_PATH,
     FromCampus,
     FromSite,
     Roster,
@@ -206,7 +207,9 @@ class Controller:
             nonlocal greeted, waiting, renew_at
             now = time.monotonic()
             try:
-                if not greeted:
+                if isinstance(message, InHand):
+                    core.host_has_capture(channel, message)
+                elif not greeted:
                     greeted = self._take_hello(channel, message)
                 elif isinstance(message, Beat):  # answered with others, at the next drain
                     core.from_host(channel, message, now)
@@ -300,6 +303,21 @@ class Controller:
                 self._dialling.add(address)
                 self._tasks.create_task(self._dial(address))
 
+    async def _beat_for(self, address: Address) -> None:
+        """Whether it leads or not, so that as an heir it knows at once whom to wait for."""
+        errors = 0
+        while True:
+            with suppress(TidepoolError):
+                async with connect(
+                    self._session, address, VIGIL_PATH, tls_name(Role.BROKER), Beat
+                ) as channel:
+                    errors = 0
+                    while not channel.closed:
+                        channel.send(Beat(SITE_BEAT_SECONDS, wants_answer=False))
+                        await asyncio.sleep(SITE_BEAT_SECONDS)
+            errors += 1
+            await asyncio.sleep(doubled(SITE_BEAT_SECONDS, errors, REPROBE_SECONDS))
+
     async def keep_placed(self, folder: Folder) -> None:
         """Its machine's address may change, and DNS may not have answered at its start."""
         while True:
@@ -312,6 +330,7 @@ class Controller:
 
     async def _dial(self, address: Address) -> None:
         """Every broker is tried at once, so that a paused one delays nothing. Only the leader accepts."""
+        beating = self._tasks.create_task(self._beat_for(address))
         while address in self.known.addresses:
             await self._searching.wait()
             if address == self._leader_address:
@@ -321,6 +340,7 @@ class Controller:
             # One that is slow stays open beside the next, as its packets may have been lost instead.
             await asyncio.wait([attempt], timeout=SITE_SILENCE_SECONDS)
             await asyncio.sleep(attempt.result() if attempt.done() else 0)
+        beating.cancel()
         self._dialling.remove(address)
 
     async def _attempt(self, address: Address) -> float:

@@ -10,7 +10,7 @@ from typing import Self
 import aiohttp
 
 from tidepool.model.errors import TidepoolError
-from tidepool.model.host_messages import DEPUTY_SPREAD_SECONDS, FromHost, Summons, ToHost
+from tidepool.model.host_messages import DEPUTY_SPREAD_SECONDS, FromHost, InHand, Summons, ToHost
 from tidepool.model.ids import Address
 from tidepool.net.channel import Channel, connect
 from tidepool.net.http import CONNECT_SECONDS
@@ -55,6 +55,10 @@ class Deputy:
     @property
     def is_ready(self) -> bool:
         return self._line is not None and not self._line.channel.closed
+
+    def tell(self, capture: InHand) -> None:
+        if self._line:
+            self._line.channel.send(capture)
 
     def move_to(self, address: Address | None, within: float = DEPUTY_SPREAD_SECONDS) -> None:
         if address == self._address:
