@@ -3,9 +3,11 @@
 import pytest
 from msgspec.structs import replace
 
+from drills.chaos.disk import Disk
 from drills.chaos.layout import MIB, Desktop
 from drills.chaos.program import Program
 from tests.chaos.scripted import LONG, Pool
+from tests.site.test_site_futile_work import north
 from tidepool.broker.core.schema import Account
 from tidepool.model.fleet import CampusPlan, LabPlan
 from tidepool.model.views import ReleaseRequest
@@ -206,3 +208,35 @@ def test_it_shares_no_cores_when_its_lab_goes_off_at_closing_time(late):
         pool.machines[host].power_off()
     pool.run(30)
     assert pool.status(jobs["h0"]).reason_code == "restore_waits_for_slot"
+
+
+def test_when_a_lab_returns_its_jobs_set_out_a_few_at_a_time_and_repeat_little():
+    def desktop(name, lab):
+        return Desktop(name, "north", lab, 1, 20 * GIB, slot_memory=2 * GIB, jobs_a_core=2)
+
+    desktops = [desktop(f"h{n}", f"lab{n % 4}") for n in range(12)] + [
+        desktop(f"x{n}", "x") for n in range(8)
+    ]
+    plan = CampusPlan("north", labs=(LabPlan("x", 4 * MIB),))
+    pool = Pool(tuple(desktops), (plan,), imitates_snapshots=True, least_moves=2)
+    program = replace(SMALL, size=16 * MIB, delta_size=MIB // 16)
+    jobs = [pool.submit(program, memory=GIB, checkpoint_every=30.0) for _ in desktops]
+    pool.until(lambda: all(pool.status(job).saved_checkpoint for job in jobs), 300)
+    lab = [machine for name, machine in pool.machines.items() if name.startswith("x")]
+    lost = [job for job in jobs if pool.runner(job) in lab]
+    for machine in lab:
+        machine.power_off()
+    pool.until(lambda: all(pool.status(job).core_share for job in lost))
+    for machine in lab:
+        machine.replace_disk(Disk())
+        machine.start()
+    runs, most, booked = [north(pool).state.jobs[job].run for job in lost], 0, 0
+    while not all(pool.runner(job) in lab for job in lost):
+        assert pool.clock.now < 900
+        pool.run(0.1)
+        most = max(most, sum(bool(run.candidate and run.candidate.asked_at is None) for run in runs))
+        booked = max(booked, sum(run.next_host is not None for run in runs))
+    assert most <= 3 and booked == 8
+    pool.until(lambda: all(len(pool.starts(job)) == 3 for job in lost))
+    for _, shared, last in map(pool.starts, lost):
+        assert len(shared.lines) - len(last.began_with) < 10

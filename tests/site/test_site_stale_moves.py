@@ -1,5 +1,7 @@
 """A healthy job is stopped for a move only from a recent safe point."""
 
+from dataclasses import replace as replace_desktop
+
 import pytest
 from msgspec.structs import replace
 
@@ -7,6 +9,7 @@ from drills.chaos.layout import MIB, grid
 from tests.chaos.scripted import LONG, Pool
 from tests.site.test_site_drains import drain
 from tests.site.test_site_moves_into_memory import ask_to_move
+from tidepool.model.fleet import CampusPlan, LabPlan
 from tidepool.policy.freshness import Freshness
 
 
@@ -62,3 +65,20 @@ def test_a_job_whose_every_save_is_slow_still_moves():
     freshness = Freshness()
     assert [freshness.accepts(100) for _ in range(4)] == [False, False, False, True]
     assert Freshness().accepts(100, sending_seconds=90)
+
+
+def test_a_move_sends_its_whole_copy_ahead_and_leaves_from_a_later_save():
+    thin = tuple(LabPlan(f"north-{lab}", link=MIB) for lab in "abcd")
+    pool = Pool(grid("north", 4, 1), (CampusPlan("north", labs=thin),), imitates_snapshots=True)
+    job = pool.saved_job(replace(LONG, size=16 * MIB, delta_size=MIB // 16), 600, checkpoint_every=None)
+    pool.run(60)
+    holders = pool.holders(job)
+    for machine in holders:
+        machine.become(replace_desktop(machine.desktop, slots=0))
+        machine.kill()
+        machine.start()
+    pool.run(60)
+    drain(pool, pool.runner(job).node)
+    assert steps_lost(pool, job) < 10
+    assert pool.runner(job) not in holders
+    pool.finish(job)

@@ -7,11 +7,11 @@ class Freshness:
     """Asks less after each refusal, so that a job whose every save is slow still moves."""
 
     def __init__(self) -> None:
-        self._allowed = RECENT_SECONDS
+        self._refusals = 0
 
-    def accepts(self, age: float, sending_seconds: float = 0.0) -> bool:
+    def accepts(self, age: float, sending_seconds: float = 0.0, recent: float = RECENT_SECONDS) -> bool:
         """Of a saved safe point. `sending_seconds` is what any save is known to take."""
-        if age <= self._allowed + sending_seconds:
+        if age <= recent * 2**self._refusals + sending_seconds:
             return True
-        self._allowed *= 2
+        self._refusals += 1
         return False

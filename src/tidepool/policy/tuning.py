@@ -161,6 +161,10 @@ class Tuning(Struct, frozen=True, forbid_unknown_fields=True):
     drain_patience_seconds: float = 120.0  # how long a drained job's copy may take to another campus
     move_seconds: float = 240.0  # beyond its copy's time, for which a move may at first put off saves
     longest_move_seconds: float = 960.0  # that doubles each time that it runs out
+    least_moves: int = (
+        4  # off shared cores, whose whole copies may be bound for a lab at a time, or more if brief
+    )
+    fresh_seconds: float = 2.0  # beyond its way: a move from an older save takes another first
     last_save_margin: float = 2.0  # since a save before a stop crosses lab links twice
     stay_seconds: float = 60.0  # at least, after a move that found no better place
 

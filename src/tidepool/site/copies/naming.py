@@ -77,7 +77,8 @@ class Naming:
         running = record.runner.host if record.runner else None
         found = _unless_emptied(job, found) or found
         holders = [host for host in found if host.name != running]
-        at_home = [host for host in holders if host is not job.save.replica or host in job.save.holders]
+        extra = (job.save.replica, job.run.move_target)
+        at_home = [host for host in holders if host not in extra or host in job.save.holders]
         if span_two_labs(counted(job, at_home, runner)):
             holders = at_home  # or each save would need a second write to name the replica
         staying = [host for host in counted(job, holders, runner) if not must_go(job, host)]

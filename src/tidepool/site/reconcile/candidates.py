@@ -141,6 +141,13 @@ class Candidates:
             self._book_slot(job, job.run.move_target, holders)
         return job.run.move_target is not None
 
+    def await_newer_save(self, job: Job) -> None:
+        """The host that a move's whole copy has reached keeps its slot."""
+        if candidate := job.run.candidate:
+            self.abandon(job)
+            job.run.move_target = candidate.host
+            self._book_slot(job, candidate.host, [candidate.host])
+
     def give_up_move_target(self, job: Job) -> None:
         if target := job.run.move_target:
             job.run.move_target = None
@@ -428,7 +435,9 @@ class Candidates:
         assert candidate.origin is not None
         # Hundreds leave shared hosts when a lab returns. They run meanwhile, unlike a later restore.
         priority = Priority.REPAIR if job.run.seeks_cores else Priority.RESTORE
-        shipping = Shipping(candidate.origin, job.size, self._state.clock.now, priority)
+        is_delta = job.run.is_moving and candidate.host.has_base(job.id)
+        size = min(job.size, (is_delta and job.pace.delta_size) or job.size)
+        shipping = Shipping(candidate.origin, size, self._state.clock.now, priority)
         return self._transfers.ship(job, shipping, holders, candidate.host)
 
     def _may_overlap(self, job: Job, candidate: Candidate, holders: list[Host]) -> bool:
@@ -436,6 +445,7 @@ class Candidates:
         host, shipment = candidate.host, self._transfers.of(job).get(candidate.host)
         return (
             job.size >= self._state.tuning.overlap_bytes
+            and (host.has_base(job.id) or not job.run.is_moving)  # or a newer save may follow
             and bool(host.local and host.offer and OVERLAPS in host.offer.features)
             and all(each.local for each in holders)
             and (shipment is not None and self._transfers.has_set_out(shipment))

@@ -55,20 +55,14 @@ class Reconciler:
             elif job.to_be_held and not self._state.is_alone:
                 if not (self._running.saves_before_hold(job, job.to_be_held.since) or job.changing):
                     self._state.change(job, job.to_be_held.hold)
-                self._keeper.follow_gate(job)
+                self._follow_gates(job)
                 return clock.deadline
             elif not self._state.is_alone:
                 self.exports.step(job)
             if not job.changing:
                 self._step(job)
-                if self._is_at_rest(job):
-                    job.deadline = inf  # the timers of what is over would each cost a look
-        self._keeper.follow_gate(job)
+        self._follow_gates(job)
         return clock.deadline
-
-    def _is_at_rest(self, job: Job) -> bool:
-        is_busy = job.changing or job.run.candidate or job.save.capture or self._transfers.of(job)
-        return job.run.phase is RunPhase.RUNNING and not is_busy
 
     def transfer_failed(self, job: Job, reporter: Host, failure: TransferFailed) -> None:
         """Of a checkpoint, or of inputs, whose id is their rendezvous's token."""
@@ -110,8 +104,13 @@ class Reconciler:
         self._restoring.enter(job, RunPhase.IDLE)
         self._candidates.give_up_kept_slot(job)
         self.queue.reservations.clear_for_snapshot(job.id, None)
+        self._running.departures.forget(job)
         for part in (self._results, self.exports, self._keeper, self.prefetch, self._transfers):
             part.forget(job)
+
+    def _follow_gates(self, job: Job) -> None:
+        self._keeper.follow_gate(job)
+        self._running.departures.follow(job)
 
     def _step(self, job: Job) -> None:
         record, runner = job.record, self._state.runner_of(job)

@@ -15,6 +15,7 @@ from tidepool.site.job import Job, RunPhase
 from tidepool.site.links.results import Results
 from tidepool.site.reconcile import reasons, requests
 from tidepool.site.reconcile.candidates import Candidates
+from tidepool.site.reconcile.departures import Departures
 from tidepool.site.reconcile.moves import (
     Move,
     give_up_at,
@@ -52,6 +53,7 @@ class Running:
         self._restoring = restoring
         self._keeper = keeper
         self._results = results
+        self.departures = Departures(state)
         self._returns = Returns(state, keeper)
         self._rescue = Rescue(state, keeper, candidates, restoring, self._returns)
         self._trials = Trials(state, saving, restoring, self._rescue)
@@ -185,7 +187,12 @@ class Running:
             self._restoring.enter(job, RunPhase.RUNNING if job.run.move_after is None else RunPhase.MOVING)
         if is_at_work and not instance.is_restoring:
             self._prove(job, runner, instance)
-        if (move := self._restoring.find_slot(job, move)) is None:
+        move = self._restoring.find_slot(job, move)
+        if move and self.departures.holds_back(job):
+            move = None
+        elif move and job.run.move_after is None:
+            job.run.set_out_at = state.clock.now
+        if move is None:
             self._candidates.abandon(job)
         elif move.is_forced:
             job.run.move_after = move.saved_after
@@ -247,6 +254,7 @@ class Running:
         """A move is a save at once, and then a restore from it."""
         state, run, saved = self._state, job.run, job.record.saved
         if move and job.save.safe_at >= move.saved_after and needs_newer_save(job, runner, state):
+            self._candidates.await_newer_save(job)
             move = move._replace(saved_after=state.clock.now)
             state.mark(job)
         run.move_after = move.saved_after if move else last_save_due(job, runner, state)
