@@ -252,7 +252,7 @@ def test_a_first_save_at_a_gate_has_a_draft_and_otherwise_costs_nothing(monkeypa
         return reconcile(reconciler, job)
 
     pool, looks, reconcile = thin_pool(3, 8, least_first_saves=1), Counter(), Reconciler.reconcile
-    jobs = crowd(pool, 18, checkpoint_every=None)
+    jobs = crowd(pool, 24, checkpoint_every=None)
     pool.run(45)
     state = north(pool).state
     waiting = {job: state.jobs[job].record.version for job in jobs if state.jobs[job].save.is_at_gate}

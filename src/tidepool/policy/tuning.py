@@ -78,7 +78,7 @@ class Tuning(Struct, frozen=True, forbid_unknown_fields=True):
     relays: bool = True  # a holder passes a checkpoint on while it arrives
     fetches_from_two: bool = True
     rebinds_holders: bool = True  # a first copy that waits goes to a lab with a shorter queue
-    least_first_saves: int = 16  # of one size, that may leave a lab at a time; or more, if they are brief
+    least_first_saves: int = 12  # of one size, that may queue for a lab's link; or more, if they are brief
     drafts_young_jobs: bool = True  # one whose first save waits for a link has a draft in its lab meanwhile
     recapture_share: float = 0.01  # of its time, at most, for keeping a queued save fresh
     discardable_share: float = 0.5  # of a stalled save, that may be sent in vain for a newer capture

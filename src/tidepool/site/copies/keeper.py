@@ -69,12 +69,12 @@ class Keeper:
         self.gap.close(job, wanted_copies(self._state, job, runner, refreshed), runner)
 
     def follow_gate(self, job: Job) -> None:
-        """After each look. Only a first save that is waiting or on its way keeps others back."""
+        """After each look. A first save keeps others back until it has set out."""
         save, gates = job.save, self.first_saves
         is_wanted = save.phase is SavePhase.REPLICATING and not job.record.saved
         if not gates.link_of(job) or (is_wanted and job.changing):
             return
-        if not (is_wanted and (save.is_at_gate if gates.holds_back(job) else self.to_holders(job))):
+        if not (is_wanted and self.is_queued(job)):
             gates.leave(job)
             save.leave_gate()
 
