@@ -1,6 +1,6 @@
 # 706: a restore undid a revocation that no controller heard of
 
-State: fixed for tokens. A machine's revocation that no controller and no administrator's client knows of is still undone, if no old ledger can be read.
+State: fixed, if the client that revoked is heard first, as the manual asks. A machine's revocation that no controller and no such client shows is still undone, if no old ledger can be read.
 
 Found by independent testing of the operator's tools.
 
@@ -28,6 +28,10 @@ That is not the default, as it locks out every user and every lab's disk image. 
 **Built, run and dropped:** revoking every token at each review. That passed the expected failure, but locked out every user after an ordinary restore, and seven tests failed. It did nothing for machines' certificates.
 
 **Kept: suspending them.** Only an administrator's token can revoke, and its client keeps the count. So a restore that reads no old ledger suspends every token and join token until the client of each such token has been heard, which the manual already asks for.
-`broker recover` is the way back if a file is lost. A gap that a client shows opens the review, as before, which covers machines too. Until then a revoked machine is let in, since shutting all out would stop every job.
+`broker recover` is the way back if a file is lost. A gap that a client shows opens the review, as before, which covers machines too.
 
 **Cost.** After such a restore, users wait for that step. A copy of a client file that never saw the last revocation passes for the original, and an administrator's token from after the backup is not waited for. The last token that is awaited is not itself suspended, since its own word would prove nothing. The test is `test_older_tokens_wait_for_word_that_none_was_revoked` in `tests/server/test_repeated_restores.py`.
+
+**Kept later: hosts wait too.** A revoked machine was still let in until that client was heard. Now the review goes on, so that no controller is given a campus, until each such client or the new `admin.toml` has been heard.
+No job starts or saves meanwhile, so such a restore no longer finishes unattended. Four tests relied on that, and now take the manual's step. The test is `test_no_host_is_served_before_an_administrator_has_been_heard`.
+Waiting for `broker recover` whenever one old file is missing would close the rest only if the administrator remembered the revocation, which she can repeat as it is. The expected failure shows that rest.

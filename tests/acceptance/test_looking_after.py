@@ -136,6 +136,7 @@ def test_jobs_carry_on_from_their_latest_saves_after_a_restore(up, tmp_path, sal
     shutil.rmtree(old / "data/ledger")  # so that the saves must come back from the other nodes
     world.run("backup", "restore", backup, world.node(broker), *["--salvage", old] * salvage)
     world.pool.start(broker)
+    world.run("brokers", check=False)
     world.status(queued, lambda view: view.saved_checkpoint >= latest[queued])
     world.run("release", queued)
     for job, number in latest.items():

@@ -176,6 +176,7 @@ def test_cold_jobs_outlast_failovers_wiped_disks_and_backups_and_can_be_removed(
     shutil.rmtree(folder)
     tidepool("backup", "restore", tmp_path / "backup", folder, "--backup-only")
     pool.pool.start("broker1")
+    tidepool("brokers", "--wait", "--timeout", "60s", config=folder / "admin.toml")
     pool.wait_until_ready("broker1")
     check("broker1")
 

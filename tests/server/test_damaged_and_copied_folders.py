@@ -375,6 +375,7 @@ def test_a_restored_backup_undoes_no_cancellation_and_no_revocation(brokers, tid
     shutil.rmtree(folder)
     admin("backup", "restore", tmp_path / "backup", folder)
     pool.pool.start("broker1")
+    admin("brokers", check=False)
     pool.wait_until_ready("broker1")
     with pool.client("broker1") as client:
         assert {job.id: job.state for job in client.jobs()} == {wanted: "queued", unwanted: "cancelled"}
@@ -437,7 +438,7 @@ def test_brokers_on_a_full_disk_say_so_and_carry_on(small_disk, brokers, count):
     pool.check_nothing_is_lost()
 
 
-def test_a_backup_from_a_brokers_last_moment_needs_no_word_from_the_administrator(
+def test_a_backup_from_a_brokers_last_moment_needs_no_recovery_by_the_administrator(
     brokers, tidepool, tmp_path
 ):
     pool = brokers(1)
@@ -448,6 +449,6 @@ def test_a_backup_from_a_brokers_last_moment_needs_no_word_from_the_administrato
     shutil.rmtree(folder := pool.folder("broker1").path)
     tidepool("backup", "restore", tmp_path / "backup", folder)
     pool.pool.start("broker1")
-    pool.eventually(lambda: (now := pool.status("broker1"))["ready"] or "No controller knows" in now["state"])
+    tidepool("brokers", "--wait", "--timeout", "60s", config=folder / "admin.toml")
     assert pool.status("broker1")["ready"]
     pool.check_nothing_is_lost()

@@ -39,6 +39,7 @@ from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.formats import Format
 from tidepool.model.job import Gap, Head, Output, Stream
 from tidepool.model.platforms import ANYWHERE
+from tidepool.model.site_messages import SiteHello
 from tidepool.model.spec import Bundle
 from tidepool.model.views import EditRequest, JoinGrant, Member, RerunRequest, Role, UserRequest
 from tidepool.node.folder import Folder
@@ -64,6 +65,15 @@ def restore(pool, backup, path, *olds, is_served=False):
         pool.connect("north", "south")
         pool.wait(15)
     return summary
+
+
+def review_with_controllers(pool, path, stamp, listed_until=0.0):
+    pool.ledger = dict(sound_records(Storage(path / "data").sqlite))
+    pool.restart()
+    for campus in ("north", "south"):
+        hello = SiteHello(f"{campus}:1", stamp, (), own_sequence=stamp.sequence, lacks_list=False)
+        pool.core.sites.connect(f"{campus}-site", replace(hello, listed_until=listed_until))
+    pool.flush()
 
 
 def succeeded(pool, vault):
@@ -359,19 +369,47 @@ def is_open(reason):
     return pytest.mark.xfail(strict=True, reason=reason, raises=AssertionError)
 
 
-@is_open("11044: with no later backup, nothing tells a rehearsal from a restore whose controllers were away")
-def test_a_rehearsal_of_the_very_same_backup_is_left(broker, tmp_path):
-    pool = Pool()
-    job = pool.submit()
-    restore(pool, backup := back_up(pool, broker, tmp_path / "backup"), tmp_path / "spare")
+@pytest.mark.parametrize("ran_on", [True, False])
+def test_a_rehearsal_of_the_very_same_backup_takes_nothing_away(broker, tmp_path, ran_on):
+    pool, vault = Pool(), Disk(tmp_path / "vault")
+    done, job = succeeded(pool, vault), pool.submit()
+    dataset(pool, vault, "genome")
+    backup, stamp = back_up(pool, broker, tmp_path / "backup"), pool.core.stamp()
+    shutil.copytree(vault.directory, backup.vault)
+    restore(pool, backup, tmp_path / "spare")
     pool.core.control.cancel("ada", job)
-    restore(pool, backup, tmp_path / "new", keep_ledger(pool, tmp_path / "spare"))
-    assert pool.record(job).state == "queued"
+    pool.core.control.remove("ada", done)
+    pool.core.datasets.remove("ada", "genome")
+    new = pool.submit()
+    summary = asyncio.run(restore_backup(backup, tmp_path / "new", [keep_ledger(pool, tmp_path / "spare")]))
+    assert summary.warnings[0].endswith(f": {job}.")
+    review_with_controllers(pool, tmp_path / "new", stamp, time.time() * ran_on)
+    pool.core.trust.hear_administrator(None, 0)
+    pool.flush()
+    assert not pool.core.trust.is_grave and listed(pool, "ada")
+    states = [pool.record(each).state for each in (done, job, new)]
+    assert states == ["succeeded", "queued" if ran_on else "held", "queued"]
 
 
-@is_open(
-    "706: with no old ledger, only an administrator's client knows of it, and hosts do not wait for that"
-)
+@pytest.mark.parametrize("was_revoked", [True, False])
+def test_no_host_is_served_before_an_administrator_has_been_heard(broker, tmp_path, was_revoked):
+    pool = Pool()
+    pool.core.accounts.set_user(UserRequest("boss", admin=True))
+    pool.core.accounts.add_token("boss", "old boss")
+    pool.flush()
+    backup, stamp = back_up(pool, broker, tmp_path / "backup"), pool.core.stamp()
+    if was_revoked:  # while the controllers are cut off
+        pool.core.members.revoke("north-a1")
+    word = pool.core.stamp(), pool.core.trust.last_revocation
+    asyncio.run(restore_backup(backup, tmp_path / "new"))
+    review_with_controllers(pool, tmp_path / "new", stamp)
+    assert pool.core.trust.is_grave
+    pool.core.trust.hear_client("old boss", *word)
+    pool.wait(1)
+    assert pool.core.trust.is_grave == was_revoked
+
+
+@is_open("706: with no old ledger and no word from the client that revoked it, nothing knows of that")
 def test_a_machine_that_may_have_been_revoked_is_kept_out(broker, tmp_path):
     pool = Pool()
     backup = back_up(pool, broker, tmp_path / "backup")

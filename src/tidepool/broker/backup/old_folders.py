@@ -4,6 +4,7 @@ import errno
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager, suppress
 from itertools import count
+from math import inf
 from pathlib import Path
 
 from tidepool.broker.backup.folder import Backup, given_back
@@ -80,8 +81,12 @@ def latest_keys(folders: Sequence[Path], backup: Backup) -> PoolKeys:
 
 def was_restored_beside(folder: Path, backup: Backup) -> bool:
     """Whether the backup's pool was still running after that folder had been restored."""
-    keys = _keys_in(folder)
-    return keys is not None and backup.pool_keys.restored_at < keys.restored_at < backup.taken_at
+    return backup.pool_keys.restored_at < restored_at(folder) < backup.taken_at
+
+
+def restored_at(folder: Path) -> float:
+    """Infinite if its keys are lost."""
+    return keys.restored_at if (keys := _keys_in(folder)) else inf
 
 
 def in_the_way(path: Path) -> list[Path]:

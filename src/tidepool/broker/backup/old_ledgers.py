@@ -22,16 +22,18 @@ from tidepool.broker.backup.old_folders import (
     cannot_read,
     has_vault,
     opened_vault,
+    restored_at,
     stop_unless_damage,
     was_restored_beside,
 )
 from tidepool.broker.backup.old_settings import settings_to_take, without_outdated_datasets
+from tidepool.broker.backup.rehearsals import awaits_a_controller, may_be_a_rehearsal, without_cancellations
 from tidepool.broker.core.accounts.storage import LOST_JOBS
 from tidepool.broker.core.jobs.records import SUBMISSION_COUNTER
 from tidepool.broker.core.jobs.stored_jobs import StoredJobs
 from tidepool.broker.core.recovery.acceptance import LOST
 from tidepool.broker.core.recovery.merging import merge
-from tidepool.broker.core.schema import Appointment, LedgerRows, SkippedNumbers, Submission, Sweep, Table
+from tidepool.broker.core.schema import LedgerRows, SkippedNumbers, Submission, Sweep, Table
 from tidepool.broker.ledger import cold
 from tidepool.broker.ledger.checksum import position, terms
 from tidepool.broker.ledger.interface import Record, Writes
@@ -41,6 +43,7 @@ from tidepool.broker.replication.storage import Storage, set_aside_name
 from tidepool.broker.room import NoRoom
 from tidepool.broker.vault.namespace import Namespace
 from tidepool.model.errors import Code, TidepoolError
+from tidepool.model.ids import JobId
 from tidepool.model.job import JobState
 from tidepool.model.revocations import Revocation
 from tidepool.node.folder import Layout
@@ -57,6 +60,11 @@ class OldLedger(NamedTuple):
     records: list[Record]
     is_idle: bool = False  # it has taken no work since it was founded without some broker
     is_partial: bool = False  # some of its cold files are lost
+    may_be_a_rehearsal: bool = False
+
+    @property
+    def can_be_base(self) -> bool:
+        return not (self.is_partial or self.may_be_a_rehearsal)
 
 
 @dataclass
@@ -67,6 +75,7 @@ class Rolled:
     used_sequence: int = 0  # by any ledger that was read
     warnings: list[str] = field(default_factory=list)
     rehearsals: list[Path] = field(default_factory=list)  # of which nothing counts
+    unsure: dict[JobId, float] = field(default_factory=dict)  # as in `Review`
     has_a_disks_word: bool = False  # some broker's own ledger has all of the backup
 
 
@@ -82,22 +91,23 @@ async def roll_forward(taken: Backup, folders: Sequence[Path], scratch: Path) ->
             rolled.used_sequence = max(
                 rolled.used_sequence, position(records), LedgerRows(own).floors().sequence
             )
-            if _awaits_a_controller(own) and was_restored_beside(folder, taken):
+            if awaits_a_controller(own) and was_restored_beside(folder, taken):
                 rolled.rehearsals.append(folder)
                 rolled.warnings.append(f"{folder} is from a rehearsal of a restore, and is left.")
                 continue
-            rolled.has_a_disks_word |= has(records, last_write(backup)) and not _awaits_a_controller(own)
-            if has(backup, last_write(records)):
+            rolled.has_a_disks_word |= has(records, last_write(backup)) and not awaits_a_controller(own)
+            if has(backup, last_write(records)) and _merged_into(own) <= _merged_into(backup):
                 continue
             readable, lost_until = await _with_cold_files(records, folders)
             if lost_until > position(backup):
                 readable = _with_unsure_jobs_held(readable)
-            sound.append(OldLedger(folder, readable, is_idle(records), lost_until > 0))
-    whole = _tips([each for each in sound if not each.is_partial])
+            is_unsure = may_be_a_rehearsal(own, backup)
+            sound.append(OldLedger(folder, readable, is_idle(records), lost_until > 0, is_unsure))
+    whole = _tips([each for each in sound if each.can_be_base])
     base = _base_among(whole, backup)
     rolled.records, rolled.folders = base.records, [base.folder] if base.folder else []
-    partial = [each for each in _tips(sound) if each.is_partial]
-    for other in (each for each in (*whole, *partial) if each is not base):
+    others = [each for each in _tips(sound) if not each.can_be_base]
+    for other in (each for each in (*whole, *others) if each is not base):
         _join(rolled, other, backup)
     rolled.owed = sorted({*rolled.owed, *_logged_in(rolled.records, Table.OWED)}, key=lambda w: w.number)
     rolled.records = [each for each in rolled.records if not each[0].startswith(Table.OWED.key(""))]
@@ -107,12 +117,19 @@ async def roll_forward(taken: Backup, folders: Sequence[Path], scratch: Path) ->
 def _tips(ledgers: list[OldLedger]) -> list[OldLedger]:
     """Those that no other has gone on from or merged, by ascending job ids."""
     tips: list[OldLedger] = []
-    for ledger in sorted(ledgers, key=lambda each: position(each.records), reverse=True):
+    for ledger in sorted(
+        ledgers, key=lambda each: (position(each.records), len(_merged_into(each.records))), reverse=True
+    ):
         if not any(has(each.records, last_write(ledger.records)) for each in tips):
             tips.append(ledger)
-    merged = {name for each in tips for name in LedgerRows(each.records).raw(Table.MERGED)}
+    merged = {name for each in tips for name in _merged_into(each.records)}
     unmerged = [each for each in tips if set_aside_name(each.records) not in merged]
     return sorted(unmerged or tips, key=lambda each: _last_id(each.records))
+
+
+def _merged_into(records: list[Record]) -> set[str]:
+    """A restore's merge adds no write of its own, so only this tells its ledger from its base."""
+    return set(LedgerRows(records).raw(Table.MERGED))
 
 
 def _base_among(tips: list[OldLedger], backup: list[Record]) -> OldLedger:
@@ -124,6 +141,14 @@ def _base_among(tips: list[OldLedger], backup: list[Record]) -> OldLedger:
 
 def _join(rolled: Rolled, other: OldLedger, backup: list[Record]) -> None:
     ours, theirs = rolled.records, other.records
+    if other.may_be_a_rehearsal and other.folder:
+        theirs, cancelled = without_cancellations(theirs, ours)
+        rolled.unsure |= dict.fromkeys(cancelled, restored_at(other.folder))
+        if cancelled:
+            rolled.warnings.append(
+                f"No controller has served {other.folder}, so it may be from a rehearsal. These jobs were "
+                f"cancelled there, and are held unless the pool ran on after it: {', '.join(cancelled)}."
+            )
     if other.is_partial:
         rolled.owed += _logged_in(theirs, Table.REVOCATION)
         rolled.warnings.append(
@@ -134,11 +159,13 @@ def _join(rolled: Rolled, other: OldLedger, backup: list[Record]) -> None:
         rolled.warnings.append(f"The ledger in {other.folder} was given up before the backup, and is left.")
         return
     name = set_aside_name(theirs) + "-part" * other.is_partial  # the whole is merged once its files turn up
-    if other.is_partial and name in LedgerRows(ours).raw(Table.MERGED):
+    if other.is_partial and name in _merged_into(ours):
         return
     choices, jobs_left = choices_to_take(ours, theirs, backup if has(theirs, last_write(backup)) else [])
     merged = _merged(_written(ours, choices), theirs, name)
     settings, left = settings_to_take(ours, theirs, merged)
+    if other.may_be_a_rehearsal:
+        settings = {key: row for key, row in settings.items() if not key.startswith(Table.DATASET.key(""))}
     rolled.records = _written(merged, settings)
     if left := left + jobs_left:
         rolled.warnings.append(
@@ -167,15 +194,8 @@ def _with_unsure_jobs_held(records: list[Record]) -> list[Record]:
 
 
 def _recency(ledger: OldLedger) -> tuple[bool, int, int]:
-    was_in_use = not (ledger.is_idle or _awaits_a_controller(ledger.records))
+    was_in_use = not (ledger.is_idle or awaits_a_controller(ledger.records))
     return was_in_use, LedgerRows(ledger.records).floors().sequence, _last_id(ledger.records)
-
-
-def _awaits_a_controller(records: list[Record]) -> bool:
-    """Since it was restored or recovered."""
-    rows = LedgerRows(records)
-    generations = (each.generation for _, each in rows.rows(Table.POSTING, Appointment))
-    return bool(floor := rows.floors().generation) and all(each <= floor for each in generations)
 
 
 def _can_take(ours: list[Record], theirs: list[Record]) -> bool:

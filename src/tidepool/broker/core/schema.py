@@ -127,6 +127,7 @@ class Review(Struct, frozen=True):
     saw_lost_write: bool = False  # some controller has the stamp of a write that the ledger lacks
     lists_until: dict[str, float] = {}  # `SiteHello.listed_until`, by campus
     shown_early: dict[str, int] = {}  # as `shown_by_admin`, by the hash of a token that may prove revoked
+    unsure: dict[JobId, float] = {}  # cancelled in what may have been a rehearsal, and when that began
 
 
 class Attendance(Struct, frozen=True):

@@ -45,6 +45,10 @@ class Tokens:
             self._outbox.boundary()
             self._store_suspended(digest, is_awaited)
 
+    @property
+    def awaits_a_client(self) -> bool:
+        return bool(self._awaited)
+
     def note_heard(self, digest: str) -> None:
         if digest in self._awaited:
             self._store_suspended(digest, False)

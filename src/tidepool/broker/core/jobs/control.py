@@ -25,7 +25,7 @@ from tidepool.broker.core.recovery.lost_saves import gaps_up_to
 from tidepool.broker.core.schema import Sweep
 from tidepool.model import limits
 from tidepool.model.errors import Code, TidepoolError
-from tidepool.model.ids import JobId, UserName, task_of
+from tidepool.model.ids import JobId, UserName, submission_of, task_of
 from tidepool.model.job import FINAL_STATES, JobRecord, JobState
 from tidepool.model.limits import MAX_ARRAY
 from tidepool.model.reasons import Reason
@@ -164,6 +164,14 @@ class Control:
         for record in _records(family, None):
             if task_of(record.id) in window and task_of(record.id) not in spared:
                 self._change(family, record, sweep)
+
+    def sweep(self, job: JobId, sweep: Sweep) -> None:
+        """Of a job or an array, if it is still there."""
+        self._jobs.long_changes.finish(job)
+        if not self._jobs.was_removed(job):
+            self._apply(
+                *self._jobs.owned(self._jobs.numbered(int(submission_of(job))).submission.user, job), sweep
+            )
 
     def sweep_all(self, sweep: Sweep) -> None:
         """Holds or releases every job that is not over."""

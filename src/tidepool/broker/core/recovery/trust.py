@@ -383,6 +383,8 @@ class LedgerTrust:
         self._outbox.skip(REVOCATION_COUNTER, max(0, shown - self._outbox.last_issued(REVOCATION_COUNTER)))
         for counter in _COUNTERS:
             self._outbox.skip_lost(counter)
+        if doubt.review:
+            self._hold_unsure(doubt.review)
         if doubt.review and not doubt.review.is_covered:
             self._control.sweep_all(Sweep(JobState.HELD, reason=MAY_BE_CANCELLED))
             self._outbox.forgo_revocations()
@@ -411,7 +413,9 @@ class LedgerTrust:
                 review = replace(review, is_covered=False)
             if set(review.awaited).difference(controllers, review.heard):  # revoked before it was heard
                 review = replace(review, lacks_saves=True, lacks_lists=True)
-            is_heard = review.shown_by_admin is not None or not review.wants_admin
+            # Only a client may know that a machine was revoked, and hosts get nothing during a review.
+            wants_admin = review.wants_admin or self._tokens.awaits_a_client
+            is_heard = review.shown_by_admin is not None or not wants_admin
             is_over = review.is_covered and is_heard and not awaited
             if is_over and not self._outbox.halt:
                 self._conclude(review)
@@ -424,7 +428,15 @@ class LedgerTrust:
             else:
                 self._outbox.put(_KEY, doubt)
 
+    def _hold_unsure(self, review: Review) -> None:
+        """A save needs a broker, and a real restore needs all stopped. So a later save shows a rehearsal."""
+        last_save = max(review.lists_until.values(), default=0.0)
+        for job, restored_at in review.unsure.items():
+            if last_save <= restored_at:
+                self._control.sweep(job, Sweep(JobState.HELD, reason=MAY_BE_CANCELLED))
+
     def _conclude(self, review: Review) -> None:
+        self._hold_unsure(review)
         if not review.lacks_lists:
             self._lost_saves.hold_unlisted(
                 review.lists_until, are_current=not review.lacks_saves, saw_lost_write=review.saw_lost_write
