@@ -86,7 +86,7 @@ def test_a_parked_job_goes_on_with_no_broker_to_take_its_output(up):
         world.pool.pause(*brokers)
         printed.seek(0, os.SEEK_END)
         world.until(lambda: spool.stat().st_size > printed.tell())
-        world.pool.reboot("lab1-host1")
+        world.pool.reboot(*world.hosts)
         world.until(
             lambda: any(each != spool and each.stat().st_size for each in node.glob("data/work/*/stdout"))
         )

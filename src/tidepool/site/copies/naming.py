@@ -57,7 +57,7 @@ class Naming:
 
     def name_holders(self, job: Job, saved: Checkpoint, found: list[Host], runner: Host | None) -> None:
         """`found` have vouched for it. One that may yet obey an order to delete it is not named."""
-        if job.changing:
+        if job.changing or self._is_about_to_claim(job):
             return
         record, wanted = job.record, self._to_name(job, saved, found, runner)
         sure = [host for host in found if not self._surplus.may_yet_shed(job, saved, host)]
@@ -71,6 +71,11 @@ class Naming:
         names = tuple(host.name for host in wanted)
         if set(names) != set(record.holders) or record.has_no_copy_left:
             self._state.change(job, SetHolders(saved, names))
+
+    def _is_about_to_claim(self, job: Job) -> bool:
+        """The claim would wait for this write, and then make another necessary."""
+        state, asked_at = self._state, job.run.candidate.asked_at if job.run.candidate else None
+        return asked_at is not None and not state.clock.reached(asked_at + state.tuning.recheck_seconds)
 
     def _to_name(self, job: Job, saved: Checkpoint, found: list[Host], runner: Host | None) -> list[Host]:
         record = job.record
