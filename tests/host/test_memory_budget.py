@@ -188,3 +188,15 @@ async def test_captures_take_turns_unless_their_patience_ends(host):
         for each in trackers:
             admission.leave(each)
     await asyncio.wait_for(admission.enter(trackers[0], 0.01, lambda: True), 20)
+
+
+async def test_a_guest_whose_sandbox_is_still_starting_lends_what_was_expected_of_it(host):
+    """Or its host would find that the memory which it shares is in use, and send it away at once."""
+    guest, told = SimpleNamespace(**vars(host.launch) | {"job": "guest", "use": Use()}), []
+    host.budget._tell = told.append
+    with host.budget.borrowing_from("guest's", guest, 4 * MIB, 16 * MIB):
+        await host.budget.expect(PROMISED)
+        assert not [each for each in told if each.job == "guest"]
+        guest.use.measure = lambda: PROMISED
+        await host.budget.expect(PROMISED)
+        assert [each.size for each in told if each.job == "guest"] == [0]

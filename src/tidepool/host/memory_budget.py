@@ -49,7 +49,9 @@ class _Lender:
     def measure(self) -> int:
         """It blocks. A job that once took more, as one does that replaces its state, will do so again."""
         use, began = self.launch.use, time.thread_time()
-        if not use.measure or self.peak >= self.promised or use.counting_seconds > SLOWEST_MEASURE_SECONDS:
+        if not use.measure:
+            return self.lends  # its sandbox has yet to start
+        if self.peak >= self.promised or use.counting_seconds > SLOWEST_MEASURE_SECONDS:
             return 0
         try:
             taken = max(use.measure(), use.memory + (use.directory if self.launch.memory_room else 0))
