@@ -125,6 +125,11 @@ class Crowd:
                 waits[each.job] = max(each.at - since, waits.get(each.job, 0.0))
         return waits | dict.fromkeys(captured, inf)
 
+    def redial(self) -> None:
+        """Every host hangs up and connects again."""
+        for pid in self.pids:
+            os.kill(pid, signal.SIGUSR1)
+
     @contextmanager
     def doomed_lab_silent(self) -> Iterator[None]:
         pid = self.pids[0]

@@ -21,6 +21,7 @@ from drills.bench.crowd import BIGGEST_CAMPUS, DOOMED_LAB, Crowd, empty_fleet, l
 from drills.bench.gauges import (
     connect,
     cores_used,
+    cpu_seconds,
     leader_of,
     local_pool,
     longest_gap,
@@ -171,6 +172,23 @@ class Bench:
     def machine(self) -> None:
         self._lose("Both killed", BIGGEST_CAMPUS, leader_of(self.pool).name, f"{BIGGEST_CAMPUS}-site")
 
+    def power(self) -> None:
+        """As `machine`, but no socket is closed."""
+        servers = leader_of(self.pool).name, f"{BIGGEST_CAMPUS}-site"
+        self._lose("Both lose power", BIGGEST_CAMPUS, *servers, is_silent=True)
+
+    def redial(self) -> None:
+        """The handshakes, hellos and probes of a reboot, without its restores."""
+        pid = pid_of(self.pool, self.pool.select([f"{BIGGEST_CAMPUS}-site"])[0])
+        with self._harmless("Every host connects again") as figures:
+            began, before = time.time(), cpu_seconds(pid)
+            self.crowd.redial()
+            time.sleep(SETTLE_SECONDS)
+            used, last = cpu_seconds(pid) - before, self.crowd.sightings("hello", began)[-1]
+            figures.append(f"the last at {last.at - began:.1f} s")
+            figures.append(f"the biggest controller's CPU {used:.2f} s of {SETTLE_SECONDS:.0f}")
+        self._come_to_rest()
+
     def homecoming(self) -> None:
         """After `controller`, the campus goes back to its own."""
         with self._harmless("Campus back with its own controller") as figures:
@@ -216,13 +234,14 @@ class Bench:
             if count > singles:
                 client.submit(JobSpec(WAITING.command, labels=WAITING.labels, array=count - singles))
 
-    def _lose(self, title: str, campus: str, *servers: str) -> None:
+    def _lose(self, title: str, campus: str, *servers: str, is_silent: bool = False) -> None:
         with self._harmless(title) as figures:
             with trickle(self.pool, WAITING) as submissions:
-                self.pool.kill(*servers)
+                (self.pool.pause if is_silent else self.pool.kill)(*servers)
                 figures += self._recovery(killed_at := time.time(), campus)
             figures.append(f"submissions {longest_gap(submissions.moments):.1f} s")
         show("Each job's next save", lateness(self.crowd.waits_to_save(killed_at, FAULT_SECONDS).values()))
+        self.pool.kill(*servers)
         self.pool.start(*servers)
         wait_for_brokers(self.pool)
 
@@ -270,11 +289,13 @@ TRIALS = (
     Bench.silence,
     Bench.month,
     Bench.calls,
+    Bench.redial,
     Bench.leader,
     Bench.outage,
     Bench.controller,
     Bench.homecoming,
     Bench.machine,
+    Bench.power,
 )
 
 

@@ -10,6 +10,7 @@ import gc
 import logging
 import random
 import secrets
+import signal
 import time
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -297,6 +298,12 @@ async def _run(
                 memory.accept(Welcome(0, (lab.controller,), brokers))
                 outfit = Outfit(core, port, http, credentials, lab.ip, memory, brokers, folder, log, group)
                 hosts.append(kind(outfit))
+        loop.add_signal_handler(signal.SIGUSR1, _redial, hosts)
         for host in hosts:
             group.create_task(host.link.keep_connected())
             await asyncio.sleep(0)
+
+
+def _redial(hosts: list[ImitatedHost]) -> None:
+    for host in hosts:
+        host.link.greet_again()
