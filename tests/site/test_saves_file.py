@@ -38,6 +38,7 @@ async def test_changes_are_appended_until_they_are_as_long_as_the_rest(saving, t
         if turn == 3:
             pool.call(lambda broker: broker.control.cancel("ada", f"{array}.0"))
         pool.until_saved(eager)
+        assert {each.job: each for each in file.current(core)} == known(core)
         await file.update(core)
         assert read(tmp_path) == known(core)
         lines.append(len((tmp_path / "saves.json").read_bytes().splitlines()))

@@ -151,14 +151,14 @@ class ControllerCore:
         holders = self._campuses[record.campus].state.named(record.holders)
         return {host.name: (host.lab.campus, host.lab.name) for host in holders}
 
-    def greet_broker(self) -> SiteHello:
-        """The first message of each connection to the leader."""
+    def greet_broker(self, saves: tuple[KnownSave, ...] | None = None) -> SiteHello:
+        """The first message of each connection to the leader. `saves` spares working them all out."""
         return SiteHello(
             self._address,
             self._stamp or self._shown,
             has_relay=True,
             is_new=not self._sessions,
-            saves=self.known_saves(self.records().values()),
+            saves=self.known_saves(self.records().values()) if saves is None else saves,
             was_away=self._was_away,
             lacks_list=False,
             shares_specs=True,

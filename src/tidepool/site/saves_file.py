@@ -40,6 +40,7 @@ class SavesFile:
         self.listed_until = 0.0  # as in `SiteHello`
         self.stored = self._read()  # by an earlier run
         self._records: dict[JobId, JobRecord] = {}
+        self._known: dict[JobId, KnownSave] = {}  # of those records
         self._encoded: dict[JobId, Raw] = {}
         self._room = 0  # for more lines, until they are as long as the first
         self._is_current = not self._path.exists()
@@ -52,9 +53,20 @@ class SavesFile:
                 self.stored = ()
                 await self.update(core)
 
+    def current(self, core: ControllerCore) -> tuple[KnownSave, ...]:
+        """As `core.known_saves` of every job, in a tenth of the time. A failover waits for it."""
+        known, changed = [], []
+        for job, record in core.records().items():
+            if self._records.get(job) is not record:
+                changed.append(record)
+            elif record.saved:
+                known.append(self._known[job])
+        return (*known, *core.known_saves(changed))
+
     async def update(self, core: ControllerCore) -> None:
         before, self._records = self._records, core.records()
         changed = core.known_saves(each for job, each in self._records.items() if before.get(job) is not each)
+        self._known.update((each.job, each) for each in changed)
         # Only new saves move it, but either way, as a broker's clock may have been ahead.
         new = (
             each.save.saved.at
@@ -70,7 +82,7 @@ class SavesFile:
             return
         self._encoded.update(fresh)
         for job in gone:
-            del self._encoded[job]
+            del self._encoded[job], self._known[job]
         line = b"\n" + encode_checked(
             {"latest": list(fresh.values()), "gone": gone, "until": self.listed_until}
         )

@@ -381,7 +381,7 @@ class Controller:
         channel.on_life(heard)
         revocations, own = self._stamp_file.revocations, self._core.stamp or self._stamp_file.vouching
         hello = replace(
-            self._core.greet_broker(),
+            self._core.greet_broker(self._saves_file.current(self._core)),
             revocations=revocations,
             run=self._run,
             inside=self._place[0],
