@@ -96,3 +96,15 @@ def test_a_grant_costs_the_same_however_long_the_queue_and_the_links_stay_full(m
     for count in (400, 4000):
         looks, changes, use = crowd(count, monkeypatch)
         assert looks < 10 and changes < 1.05 and use > 0.9
+
+
+def test_a_quick_spare_copy_starts_only_where_nothing_else_waits_and_then_keeps_its_rate():
+    lab = QuickLab()
+    first, second = lab.start(200, links=[lab.link, Link("host", 92 * MB)]), lab.start(200)
+    spare = lab.start(1 / 2, Priority.SPARE)
+    assert spare.rate == second.rate == 0
+    lab.end(first)
+    lab.end(second)
+    rate = spare.rate
+    lab.start(200)
+    assert spare.rate == rate > 0

@@ -41,7 +41,6 @@ MOST_PREEMPTIONS = 3  # by one flow in a few seconds, since floors and relays co
 ALL_FLOORS_SHARE = 0.5  # of a link, at most, while a job stands still for it
 OUTGROWN = 1.25  # times the budget by which a fixed rate was given
 PATIENT_TICKS = 2  # for which a quick transfer may keep its rate, or be first in a queue and take no other's
-RESTING_TICKS = 5  # of a quick spare copy that has made way, or it would rise and fall with every save
 
 OVERDUE: Band = (-1 << 9, 0)
 SPENT: Band = (1 << 9, 0)  # behind all that something waits for
@@ -347,12 +346,9 @@ class LinkScheduler:
                     return
         for link in flow.links:
             for victim, rate in self._victims(link, flow, gain, floors[link]) if link.spare < gain else ():
-                rests = victim.is_quick and victim.priority is Priority.SPARE
-                self._set_rate(victim, self._tuning.trickle_rate if rests else victim.rate - rate)
+                self._set_rate(victim, victim.rate - rate)
                 self._wait_at(victim, link)
                 self._preemptions[flow] = preemptions + 1
-                if rests:
-                    self._keeping[victim] = self._ticks + RESTING_TICKS
             if link.spare < gain:  # a victim that fell to a trickle on an earlier link has left its band here
                 gain, bottleneck = int(link.spare), link
         flow.top = thinnest
@@ -373,13 +369,11 @@ class LinkScheduler:
         step = top * (tuning.least_fixed_share if is_choosy else tuning.floor_share / 2)
         gain = min(top, flow.ceiling) - flow.rate
         if flow.is_quick and flow.waited < PATIENT_TICKS and not flow.rate:
-            step = top * tuning.least_quick_share
-            if not any(self._traffic.get(link, _IDLE).bands.get(flow.rank[0]) for link in flow.route):
-                step = min(step, thinnest * tuning.floor_share - 1)  # its band's floor will do
+            step = top * tuning.floor_share - 1
         elif flow.is_quick and flow.waited >= PATIENT_TICKS and flow.priority is not Priority.RESTORE:
             gain = min(
                 gain,
-                max(top * tuning.least_quick_share - flow.rate, min(link.spare for link in flow.links), step),
+                max(top * tuning.impatient_share - flow.rate, min(link.spare for link in flow.links), step),
             )
         if flow.ceiling < top or not flow.rate:  # a ceiling is met exactly, to show that it is what binds
             step = min(step, gain)
@@ -392,12 +386,18 @@ class LinkScheduler:
             owed = sum(not x.is_fixed or x.rank[0] == OVERDUE for x in self._starved(link, flow))
             left = min(tuning.floor_share * (1 + owed), ALL_FLOORS_SHARE)
             room = min(room, int(link.budget * (1 - left)) - traffic.fixed)
-        elif flow.is_quick and (starved := self._starved(link, flow)):
+        elif (
+            flow.is_quick
+            and self._queues.has_other_band(link, flow.rank[0])
+            and (starved := self._starved(link, flow))
+        ):
             left = min(tuning.floor_share * len(starved), ALL_FLOORS_SHARE)
             own_floor = int(link.budget * tuning.floor_share) - traffic.bands.get(flow.rank[0], 0)
             room = max(room - int(link.budget * left), min(room, own_floor))
         if flow.priority is Priority.SPARE:  # the vaults go by what checkpoints leave
             room = min(room, int(link.budget * tuning.spare_share) - traffic.spare)
+            if flow.is_quick and any(x.priority is not Priority.SPARE for x in self._queues.firsts(link)):
+                return 0  # since it would keep what it takes
         return room
 
     def _least_seconds(self, flow: Flow) -> float:
@@ -448,9 +448,9 @@ class LinkScheduler:
 
     def _spared_by(self, flow: Flow) -> int:
         """The last priority whose quick transfers keep their rates against it."""
-        if not flow.is_quick or flow.waited >= PATIENT_TICKS:
+        if not flow.is_quick or (flow.waited >= PATIENT_TICKS and flow.priority is not Priority.SPARE):
             return -1
-        return Priority.RESTORE if flow.priority is Priority.RESTORE else Priority.SAVE
+        return Priority.RESTORE if flow.priority is Priority.RESTORE else Priority.SPARE
 
     def _set_rate(self, flow: Flow, rate: int) -> None:
         self._recount(flow, flow.rate, rate)

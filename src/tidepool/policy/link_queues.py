@@ -71,6 +71,11 @@ class LinkQueues(Generic[T]):
             self._at[link].pop(band, None)
         return queue[0][2].heap[0][2] if queue else None
 
+    def has_other_band(self, link: Link, band: Band) -> bool:
+        """Or had, when it was last looked at."""
+        bands = self._at.get(link, ())
+        return len(bands) > (band in bands)
+
     def firsts(self, link: Link) -> Iterator[T]:
         """Of each band that waits there."""
         for band in list(self._at.get(link, ())):

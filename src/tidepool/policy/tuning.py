@@ -73,7 +73,7 @@ class Tuning(Struct, frozen=True, forbid_unknown_fields=True):
     shortest_transfer_seconds: float = 0.1  # a small one takes this long at any rate, so it gets no more
     brief_seconds: float = 0.5  # behind a queue it may take this long, and more go at once
     quick_transfer_seconds: float = 3.0  # one that its links could carry in this time gets one rate
-    least_quick_share: float = 0.25  # of what it could use, for such a one to start
+    impatient_share: float = 0.25  # of what it could use, that it takes from its like after a long wait
     least_top_rate: int = 1 << 20
     relays: bool = True  # a holder passes a checkpoint on while it arrives
     fetches_from_two: bool = True

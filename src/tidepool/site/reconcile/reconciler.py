@@ -149,15 +149,19 @@ class Reconciler:
             job.asked_remote_at = state.clock.now
             state.clock.again_in(state.tuning.retry_seconds)
             for host in awaited:
-                state.order(host, Ask(job.id))
+                if not self._only_awaits_copy(job, host):
+                    state.order(host, Ask(job.id))
                 if job.id in host.bookings:
                     state.book(host, job.id, host.bookings[job.id])
 
+    def _only_awaits_copy(self, job: Job, host: Host) -> bool:
+        is_asked = job.run.candidate is not None and job.run.candidate.asked_at is not None
+        return host in self._transfers.of(job) and host.has_told_of(job.id) and not (is_asked or job.trial)
+
     def _awaits(self, job: Job, host: Host) -> bool:
-        shipment, record = self._transfers.of(job).get(host), job.record
+        """A transfer needs no question, since its own order is repeated."""
         return (
-            (job.id not in host.holdings and host.name in record.possible_holders)
-            or (shipment is not None and shipment.rate > 0)
+            (job.id not in host.holdings and host.name in job.record.possible_holders)
             or job.is_prepared_on(host)
             or host is job.run.move_target
             or (job.trial is not None and host is self._state.runner_of(job))
