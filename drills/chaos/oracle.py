@@ -80,6 +80,7 @@ class Oracle:
         self._began_under: dict[Placement, tuple[Placement | None, Checkpoint | None]] = {}
         self._named_ahead: set[Key] = set()  # as drafts, by a controller without a broker
         self._runners: set[tuple[JobId, int]] = set()
+        self.last_with: dict[tuple[JobId, int], JobRecord] = {}  # that had the epoch on its line
         self._answered: dict[tuple[JobId, int], int] = {}  # by epoch, since a stale runner goes on for a time
         self._started: set[tuple[JobId, int]] = set()
         self._welcomed: dict[str, str] = {}  # the node that last spoke under each host's name
@@ -209,6 +210,7 @@ class Oracle:
 
     def _note_answers(self, record: JobRecord, placement: Placement) -> None:
         key = record.id, placement.epoch
+        self.last_with[key] = record
         self._answered[key] = max(self._answered.get(key, 0), self._last_answered(record, placement))
 
     def ordered(self, machine: Hardware, order: Prepare) -> None:

@@ -138,9 +138,10 @@ class Worker:
 
     @property
     def _own_record(self) -> list[JobRecord]:
-        """A trial's time limit counts the work of its line, which the ledger may not have heard of."""
-        ahead = self._world.oracle.ahead_with.get((self.run.job, self.run.epoch))
-        return [seen_by(ahead, self.run.epoch)] if ahead else []
+        """A trial's time limit counts the work of its line, which the ledger may not know, or no longer."""
+        oracle, key = self._world.oracle, (self.run.job, self.run.epoch)
+        records = (oracle.ahead_with.get(key), oracle.last_with.get(key))
+        return [seen_by(each, self.run.epoch) for each in records if each]
 
     def _lead(self, limit: float) -> float:
         """How long before its limit a last capture is due, going by how it has really answered."""
