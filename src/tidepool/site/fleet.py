@@ -206,10 +206,14 @@ class Host:
             return self.unbooked
         ahead = [self.reservations[each] for each in takewhile(lambda each: each != job, self.reservations)]
         room = left_of(self.unbooked, ahead)
-        if coming := sum(self._yet_to_come(each) for each in self.booked_copies if each != job):
+        if coming := self.copies_to_come(job):
             room = Room(room.slots, replace(room.free, disk=room.free.disk - coming))
         is_used_up = min(room.free.memory, room.free.disk, room.free.cores) <= 0
         return Room(0, Resources(0, self.unbooked.free.disk, 0)) if ahead and is_used_up else room
+
+    def copies_to_come(self, but: JobId | None) -> int:
+        """The bytes that the restores which are booked here have yet to fetch."""
+        return sum(self._yet_to_come(each) for each in self.booked_copies if each != but)
 
     def _yet_to_come(self, job: JobId) -> int:
         return max(0, self.booked_copies[job] - (self.holdings[job].disk if job in self.holdings else 0))

@@ -264,6 +264,8 @@ class SaveState:
 
     def draft_refused(self, peer: Host) -> None:
         self.refused_draft = peer
+        if self.draft_peer is peer:
+            self.draft_peer = None
 
     def pause_drafts(self, now: float, least: float, most: float) -> None:
         """The pause is twice as long as the last, if that was not long ago."""

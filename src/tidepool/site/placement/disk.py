@@ -13,8 +13,10 @@ from tidepool.site.state import CampusState
 
 
 def disk_for(job: Job, host: Host, state: CampusState) -> int:
-    """Its free disk, less the first copies of the other jobs that have chosen it."""
+    """Its free disk, less the first copies of the other jobs that have chosen it, to hold or to run them."""
     free, holdings = host.unbooked.free.disk, host.holdings
+    if host.booked_copies:
+        free -= host.copies_to_come(job.id)
     for each in host.holder_of:
         if not (each in holdings and holdings[each].copies) and each != job.id:
             free -= state.jobs[each].stored_size

@@ -1,7 +1,6 @@
 """Chooses the hosts whose copies make a checkpoint count as saved."""
 
 from collections.abc import Callable, Iterator, Sequence
-from functools import partial
 from operator import countOf
 from typing import TypeAlias
 
@@ -49,6 +48,7 @@ class HolderPlacement:
         """A host for one more copy, in a lab that has none of the others.
 
         A slow one improves on nothing, but goes before a lab that is closing or is the runner's.
+        Nor does one that has just had no room for the job.
         """
         state, takes = self._state, takes_copy
         if better_than is Place.NOWHERE and state.speeds.has_doubts:
@@ -56,7 +56,23 @@ class HolderPlacement:
                 return quick
             takes = takes_copy_slowly
         tiers = tiers_of_labs(state, job, runner, {host.lab for host in beside}, better_than)
-        return self._best_holder(job, runner, beside, tiers, lambda host: takes(state, job, host, runner))
+
+        def will_do(host: Host) -> bool:
+            is_no_better = better_than is not Place.NOWHERE and state.health.was_full(job, host)
+            return not is_no_better and takes(state, job, host, runner)
+
+        return self._best_holder(job, runner, beside, tiers, will_do)
+
+    def unsteady_holder(self, job: Job, runner: Host | None, beside: Sequence[Host]) -> Host | None:
+        """A near one that keeps breaking off, which is still better than a long way across an uplink."""
+        state = self._state
+
+        def will_do(host: Host) -> bool:
+            is_unsteady = state.speeds.only_flaps(host, runner) and not state.health.was_full(job, host)
+            return is_unsteady and takes_copy_slowly(state, job, host, runner)
+
+        tiers = tiers_of_labs(state, job, runner, {host.lab for host in beside}, Place.REMOTE)
+        return self._best_holder(job, runner, beside, tiers, will_do) if state.speeds.has_doubts else None
 
     def exporter(self, job: Job, runner: Host | None, beside: Sequence[Host]) -> Host | None:
         """As `holder`, but one that may also write the checkpoint out."""
@@ -116,7 +132,11 @@ class HolderPlacement:
             and not self._state.detector.may_be_off(lab)
         ]
         tiers = ([lab] for lab in sorted(sooner, key=lambda lab: lab.link.inward.backlog_seconds))
-        return self._best_holder(job, runner, beside, tiers, partial(self._takes_unworn, job, runner))
+
+        def will_do(host: Host) -> bool:
+            return not self._state.health.was_full(job, host) and self._takes_unworn(job, runner, host)
+
+        return self._best_holder(job, runner, beside, tiers, will_do)
 
     def _best_holder(
         self,

@@ -13,6 +13,7 @@ from tidepool.model.reasons import HostReason, Reason, host_reason
 from tidepool.model.site_messages import Claim, Note
 from tidepool.site.copies.facts import with_receipts
 from tidepool.site.copies.origins import could_be_saved_from, has_revoked_host, is_walled_in
+from tidepool.site.copies.save import HOLDERS
 from tidepool.site.copies.saving import Saving, find_draft
 from tidepool.site.fleet import Host
 from tidepool.site.job import Job, RunPhase
@@ -179,6 +180,8 @@ class Trials:
         state, save, saving = self._state, job.save, self._saving
         is_at_work = bool(instance.epoch) and instance.phase is not Phase.FINISHING
         save.want(state.clock.now)
+        if self._has_better_holder_for_own(job, host):
+            save.shelve()
         saving.take(job, host, instance)
         if capture := save.capture:
             is_savable = saving.advance(job, capture, host) and not is_walled_in(state, job)
@@ -199,6 +202,15 @@ class Trials:
             or (capture and disk_that_no_host_lends(job, capture.proposal, state))
         )
         return self._is_worth_keeping(job, is_futile)
+
+    def _has_better_holder_for_own(self, job: Job, host: Host) -> bool:
+        """Its origin lacks a near holder, and a host that may not hold that could hold a later capture."""
+        capture, near = job.save.capture, [each.lab for each in job.save.holders if each.local]
+        if capture is None or capture.proposal.checkpoint.epoch == job.record.epoch or len(near) == HOLDERS:
+            return False
+        labs = (lab for lab in self._state.fleet.home_labs if lab not in near)
+        others = (each for lab in labs for each in lab.hosts if each is not host and each.takes_more)
+        return any(map(job.cannot_vouch, others))
 
     def _is_worth_keeping(self, job: Job, is_futile: bool) -> bool:
         """A line that cannot be saved can never end. It is awaited as long as its work would take again.

@@ -63,6 +63,9 @@ class Speeds:
         times = self._returns.get(host, [])
         return len(times) == FLAPS and self._clock.now < times[0] + MEMORY_SECONDS
 
+    def only_flaps(self, host: Host, peer: Host | None) -> bool:
+        return self.flaps(host) and self.rate_of(host, peer) == inf
+
     def rate_of(self, host: Host, peer: Host | None = None) -> float:
         """What the host and the way to it allow, if that is known to be little, leaving the peer aside."""
         if not self._crawls:
