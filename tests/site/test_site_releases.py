@@ -30,7 +30,10 @@ def test_released_jobs_get_no_more_than_their_owners_share():
         pool.call(lambda core, job=job: core.control.release("ada", job))
     pool.run(60)
     assert sorted(pool.status(job).state for job in jobs) == ["queued"] * 7 + ["running"]
-    assert "fair shares" in pool.status(jobs[-1]).reason
+    reasons = [(pool.run(0.1), pool.status(jobs[-1]).reason)[1] for _ in range(20)]
+    # The other's brief jobs keep ending, and each slot is free for a moment.
+    assert all("fair shares" in each or "1 free" in each for each in reasons)
+    assert sum("fair shares" in each for each in reasons) >= 18
     assert pool.starts(jobs[0])[-1].origin is not None
 
 
