@@ -52,3 +52,33 @@ def test_a_large_server_walks_old_objects_only_when_memory_grows(
     collector.collect(hours * 3600.0)
     assert was_young() is None
     assert (was_old() is None) == is_collected
+
+
+@pytest.mark.parametrize(("available", "is_collected"), [(9000, False), (100, True)])
+def test_a_leader_walks_old_objects_only_for_lack_of_memory(monkeypatch, available, is_collected):
+    memory = {"VmRSS": 100, "MemAvailable": 9000}
+    monkeypatch.setattr(heap, "_kibibytes", lambda file, field: memory[field])
+    monkeypatch.setattr(heap, "BRIEF_SECONDS", 0.0)
+    collector, old = heap.Collector(), Cycle()
+    collector.collect(0.0)
+    was_old = weakref.ref(old)
+    del old
+    memory.update(VmRSS=300, MemAvailable=available)
+    with heap.leading():
+        collector.collect(100 * 3600.0)
+    assert (was_old() is None) == is_collected
+    collector.collect(101 * 3600.0)
+    assert was_old() is None
+
+
+@pytest.mark.parametrize("growth", [40_000, 400_000])
+def test_no_collection_walks_many_objects_however_fast_they_come(monkeypatch, growth):
+    collector, kept, walked, collect = heap.Collector(), [], [0], gc.collect
+    monkeypatch.setattr(gc, "collect", lambda: (walked.append(len(gc.get_objects())), collect()))
+    gc.freeze()
+    for turn in range(800_000 // growth):
+        kept += [[] for _ in range(growth)]
+        collector.review(time.monotonic() + turn * heap.COUNT_SECONDS)
+    garbage = weakref.ref(Cycle())
+    collector.review(time.monotonic() + 2 * heap.COLLECT_SECONDS)
+    assert garbage() is None and max(walked) <= heap.TOO_MANY_OBJECTS

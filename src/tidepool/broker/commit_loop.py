@@ -18,6 +18,7 @@ from tidepool.model.ids import JobId, submission_of
 from tidepool.model.job import Stamp
 from tidepool.model.site_messages import ToSite
 from tidepool.net.channel import Channel
+from tidepool.node import heap
 
 T = TypeVar("T")
 
@@ -72,14 +73,15 @@ class CommitLoop:
     async def run(self) -> NoReturn:
         """Commits until the term is lost."""
         try:
-            while not self._broken:
-                if not self._staged:
-                    await self._work.wait()
-                await self._window.pace()
-                if not self._staged:
-                    await self._window.wait(len(self._uncommitted))
-                self._work.clear()
-                await self._commit()
+            with heap.leading():
+                while not self._broken:
+                    if not self._staged:
+                        await self._work.wait()
+                    await self._window.pace()
+                    if not self._staged:
+                        await self._window.wait(len(self._uncommitted))
+                    self._work.clear()
+                    await self._commit()
             raise self._fault
         finally:
             self._end()

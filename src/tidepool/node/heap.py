@@ -1,24 +1,32 @@
-"""Collects a server's garbage without stopping it for long. See journal/where-the-time-goes.md.
+"""Collects a server's garbage without stopping it for long. See journal/bounded-steps.md.
 
 A collection walks every live object, and a server that stands for 1.5 s is taken for dead. So in a large
-server, what survives a collection is left out of the next. Garbage among that waits until memory grows.
+server, what survives a collection is left out of the next. Garbage among that is rare, but for a core that
+has been thrown away, and waits until memory grows.
 """
 
 import asyncio
 import ctypes
 import gc
+import sys
 import threading
 import time
+from collections.abc import Iterator
+from contextlib import contextmanager
 
 from tidepool.process_tree import read_fields
 
 # With Python's 700, the timers of thousands of connections live long enough to bring on full collections.
 SERVER_GC_OBJECTS = 50_000
 TAKEOVER_SECONDS = 8.0
-COLLECT_SECONDS = 60.0
+COLLECT_SECONDS, COUNT_SECONDS = 60.0, 2.0
+MANY_OBJECTS, TOO_MANY_OBJECTS = 150_000, 300_000  # to walk at once
+OBJECT_SECONDS = 0.5e-6
 BRIEF_SECONDS = 0.05  # of a collection that may as well be repeated
 WALK_SHARE = 0.0005  # of a core, which spaces out the walks over everything
 DOUBLED_SECONDS = 6 * 3600.0  # between those, while the machine has memory to spare
+
+_terms: list[None] = []  # that this process leads
 
 
 def put_off_collections() -> None:
@@ -30,17 +38,41 @@ def put_off_collections() -> None:
         timer.start()
 
 
+@contextmanager
+def leading() -> Iterator[None]:
+    """The whole pool would wait for a walk over everything, so meanwhile only a lack of memory starts one."""
+    _terms.append(None)
+    try:
+        yield
+    finally:
+        _terms.pop()
+
+
 class Collector:
     def __init__(self) -> None:
         self._walked_at, self._resident = time.monotonic(), _resident()
-        self._left_out = 0.0  # the seconds that it took to walk those objects
+        self._collected_at, self._blocks = self._walked_at, 0
+        self._left_out = 0.0  # the seconds that it takes to walk those objects
 
     def keep_collecting(self) -> None:
-        """A closed connection is few objects in a cycle, with 256 KiB of buffer. Counting misses that."""
-        self.collect(time.monotonic())
-        asyncio.get_running_loop().call_later(COLLECT_SECONDS, self.keep_collecting)
+        self.review(time.monotonic())
+        asyncio.get_running_loop().call_later(COUNT_SECONDS, self.keep_collecting)
+
+    def review(self, now: float) -> None:
+        """A failed connection is few objects in a cycle, with 256 KiB of buffer. Counting misses that."""
+        is_due, blocks = now >= self._collected_at + COLLECT_SECONDS, sys.getallocatedblocks()
+        if not is_due and blocks < self._blocks + SERVER_GC_OBJECTS:  # since counting is a walk too
+            self._blocks = min(blocks, self._blocks)
+            return
+        self._blocks, count = blocks, len(gc.get_objects())
+        if count > (TOO_MANY_OBJECTS if gc.isenabled() else MANY_OBJECTS):
+            gc.freeze()
+            self._left_out += count * OBJECT_SECONDS
+        elif gc.isenabled() and (is_due or count > MANY_OBJECTS):
+            self.collect(now)
 
     def collect(self, now: float) -> None:
+        self._collected_at = now
         if self._left_out and self._must_walk_all(now - self._walked_at):
             gc.unfreeze()
             self._left_out = 0.0
@@ -51,7 +83,7 @@ class Collector:
         ctypes.CDLL(None).malloc_trim(0)
         if not self._left_out:
             self._walked_at, self._resident = now, _resident()
-        if seconds > BRIEF_SECONDS:
+        if seconds > BRIEF_SECONDS or len(gc.get_objects()) > MANY_OBJECTS:
             gc.freeze()
             self._left_out += seconds
 
@@ -59,7 +91,7 @@ class Collector:
         resident = _resident()
         if _kibibytes("/proc/meminfo", "MemAvailable") < resident:
             return since > self._left_out / WALK_SHARE
-        return resident > 2 * self._resident and since > DOUBLED_SECONDS
+        return resident > 2 * self._resident and since > DOUBLED_SECONDS and not _terms
 
 
 def _resident() -> int:

@@ -23,7 +23,7 @@ from tidepool.durable import make_directory
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.net.identity import Role
 from tidepool.node.folder import Folder, Layout, writing_in
-from tidepool.node.heap import COLLECT_SECONDS, SERVER_GC_OBJECTS, Collector
+from tidepool.node.heap import COUNT_SECONDS, SERVER_GC_OBJECTS, Collector
 from tidepool.node.logs import start_logging
 from tidepool.node.spares import SETTLED_SECONDS
 
@@ -112,7 +112,7 @@ def log_unless_only_a_dropped_dial(loop: asyncio.AbstractEventLoop, context: dic
 def _tend_loop(*, is_server: bool) -> None:
     asyncio.get_running_loop().set_exception_handler(log_unless_only_a_dropped_dial)
     if is_server:  # an agent trims itself more often
-        asyncio.get_running_loop().call_later(COLLECT_SECONDS, Collector().keep_collecting)
+        asyncio.get_running_loop().call_later(COUNT_SECONDS, Collector().keep_collecting)
 
 
 async def _keep_spares(folder: Folder) -> None:
