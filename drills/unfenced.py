@@ -14,11 +14,11 @@ from msgspec.structs import replace
 from tidepool.__main__ import main
 from tidepool.broker.core.accounts.storage import Storage
 from tidepool.broker.core.jobs.changes import Changes, RefusedError
+from tidepool.broker.core.jobs.family import Family
 from tidepool.broker.core.jobs.history import Histories
 from tidepool.host.core.instance import Instance
 from tidepool.model.job import JobRecord, Placement
 from tidepool.model.site_messages import Action
-from tidepool.model.spec import JobSpec
 
 _AWAKE_SECONDS = 38.0  # after its replacement, in that scenario
 _replaced: dict[str, tuple[Placement, float]] = {}
@@ -32,9 +32,9 @@ def follow(histories: Histories, old: JobRecord, new: JobRecord, *account: Any) 
         _follow(histories, old, new, *account)
 
 
-def decide(changes: Changes, record: JobRecord, spec: JobSpec, action: Action) -> JobRecord:
+def decide(changes: Changes, record: JobRecord, family: Family, action: Action) -> JobRecord:
     if record.id not in _replaced:
-        return _decide(changes, record, spec, action)
+        return _decide(changes, record, family, action)
     if time.monotonic() < _replaced[record.id][1]:
         raise RefusedError("the stale instance is to commit first")
     return replace(record, version=record.version + 1, runner=_replaced.pop(record.id)[0])

@@ -20,7 +20,7 @@ from tidepool.broker.core.placement.directory import Directory, tally
 from tidepool.broker.core.placement.placed import placed_jobs
 from tidepool.broker.core.schema import ONLY, Account, LedgerRows, Table
 from tidepool.broker.core.settings import Clock
-from tidepool.model.ids import CampusName, HostName, JobId, LabName, UserName, task_of
+from tidepool.model.ids import CampusName, HostName, JobId, LabName, UserName
 from tidepool.model.job import JobRecord, JobState
 from tidepool.model.upkeep import CampusUsage, GroupUsage, LabUsage, Usage, UserUsage
 
@@ -83,9 +83,11 @@ class Meter:
 
     def follow(self, changed: Iterable[JobId]) -> None:
         for job in sorted(changed):
-            found = (each[job] for each in self._jobs.on_campus.values() if job in each)
-            family = next(found, None)
-            self._follow(job, self._jobs.record(family, task_of(job)) if family else None)
+            number, dot, task = job.partition(".")
+            family = self._jobs.families.get(number)
+            if task != "*" and not (family and family.progress and not dot):  # which stand for arrays
+                record = family.records.get(int(task or 0)) if family else None
+                self._follow(job, record if isinstance(record, JobRecord) else None)
 
     def tick(self) -> None:
         if self._clock.now >= self._charged_at + CHARGE_SECONDS:

@@ -4,6 +4,7 @@ from contextlib import suppress
 from itertools import takewhile
 from typing import assert_never
 
+import msgspec
 from msgspec.structs import replace
 
 from tidepool.broker.core.accounts.storage import Storage
@@ -17,7 +18,7 @@ from tidepool.broker.core.jobs.records import Jobs, looked_after_by
 from tidepool.broker.core.outbox import Outbox
 from tidepool.broker.core.placement.directory import Directory
 from tidepool.broker.core.placement.dispatch import Dispatcher
-from tidepool.broker.core.schema import is_oversized
+from tidepool.broker.core.schema import MAX_REPORTED_BYTES, is_oversized
 from tidepool.broker.core.settings import Clock
 from tidepool.broker.signer import Signer, is_of_series
 from tidepool.model import line
@@ -113,19 +114,19 @@ class Changes:
             action = endings.by_the_ledger(old, action)
         try:
             _check_standing(old, campus, change)
-            new = self._decide(old, family.submission.spec_of(task_of(old.id)), action)
+            new = self._decide(old, family, action)
             new = _held_if_asked(old, new)
             if old.state is JobState.HELD and new.state is JobState.RESTORING and family.room <= 0:
                 new = replace(new, state=JobState.QUEUED)  # a copy has turned up, but not its turn
             if change.author and new.state not in FINAL_STATES:
                 new = line.lending_to(new, change.author)
-            if is_oversized(new):
+            if len(encoded := msgspec.msgpack.encode(new)) > MAX_REPORTED_BYTES:
                 raise RefusedError("the record would be too large")
         except RefusedError as refusal:
             self._outbox.send(campus, JobNews(old, answers=change.version, refusal=str(refusal)))
             return
         self._outbox.boundary()
-        self._jobs.put(family, old, new, answers=change.version)
+        self._jobs.put(family, old, new, answers=change.version, encoded=encoded)
         if isinstance(action, Save) and action.adopts and new.checkpoint != old.checkpoint:
             before, old = old, transitions.adopted(old)  # which the same write may go on to hold
             self._histories.follow(before, old, "")
@@ -141,7 +142,10 @@ class Changes:
             self._outbox.boundary()
             self._jobs.remark(family, record, noted)
 
-    def _decide(self, record: JobRecord, spec: JobSpec, action: Action) -> JobRecord:
+    def _decide(self, record: JobRecord, family: Family, action: Action) -> JobRecord:
+        def spec() -> JobSpec:
+            return family.submission.spec_of(task_of(record.id))
+
         if isinstance(action, Save | End) and self._rests_on_a_lost_disk(record, action):
             _on_the_line(
                 record, action.epoch if isinstance(action, End) else action.proposal.checkpoint.epoch
@@ -154,15 +158,15 @@ class Changes:
             case Skip():
                 return self._draft(record, action)
             case Claim():
-                return self._claim(record, spec, action)
+                return self._claim(record, spec(), action)
             case CatchUp():
-                return self._catch_up(record, spec, action.ahead)
+                return self._catch_up(record, spec(), action.ahead)
             case SetHolders():
                 return self._set_holders(record, action)
             case Note():
                 return _note(record, action, self._clock.wall)
             case End():
-                return self._end(record, spec, action)
+                return self._end(record, spec(), action)
             case Hold():
                 record = replace(record, failed_restores=())  # its release tries those hosts again
                 return transitions.held(record, action.reason, code=action.code[:MAX_CODE])
@@ -176,7 +180,7 @@ class Changes:
                 return self._exports.take(record, action)
             case Grow():
                 _on_the_line(record, action.epoch)
-                needs = grown_to(record.needs, spec, action.needs)
+                needs = grown_to(record.needs, spec(), action.needs)
                 return replace(record, version=record.version + 1, needs=needs)
             case SaveAnswer():
                 if record.pending_save is None:

@@ -49,6 +49,8 @@ PURGES_PER_TICK = 2_000
 
 _is_job_id = re.compile(JOB_ID_PATTERN).match
 _decode_record = msgspec.msgpack.Decoder(JobRecord | None).decode
+_SLOTLESS = frozenset({JobState.STRANDED, JobState.FINISHING})
+_STOPPED = frozenset({JobState.HELD, *FINAL_STATES})
 _REASON_OF_REST = {JobState.HELD: HELD_BY_OWNER, JobState.CANCELLED: CANCELLED_BY_OWNER}
 
 
@@ -68,6 +70,11 @@ class Portfolio:
 
 def looked_after_by(record: JobRecord) -> CampusName | None:
     return None if record.is_settled else record.campus
+
+
+def _is_active(record: JobRecord) -> bool:
+    """It has had its turn, and is neither held nor over."""
+    return bool(record.campus) and record.state not in _STOPPED and not record.awaits_turn
 
 
 def _turns_of(submission: Submission) -> object:
@@ -152,10 +159,11 @@ class Jobs:
 
     def find(self, job: JobId) -> tuple[Family, JobRecord] | None:
         number, dot, index = job.partition(".")
-        family = self._family(number) if _is_job_id(job) else None
-        if family is None or family.is_array != bool(dot):
+        family = (self.families.get(number) or self.archive.family(int(number))) if _is_job_id(job) else None
+        if family is None or (family.submission.spec.array is None) == bool(dot):
             return None
-        task = int(index or 0)
+        if isinstance(entry := family.records.get(task := int(index or 0)), JobRecord):
+            return family, entry
         record = self.record(family, task) if task in family.records or family.has(task) else None
         return (family, record) if record else None
 
@@ -298,15 +306,16 @@ class Jobs:
         answers: int | None = None,
         dispatched: bool = False,
         reserved: tuple[HostName, ...] = (),
+        encoded: bytes = b"",
     ) -> None:
         """Writes the record, and tells the campus that had the job and the one that has it now."""
         if new.state in FINAL_STATES and old.state not in FINAL_STATES:
-            new = self.before_end(new)
+            new, encoded = self.before_end(new), b""
         self._swap(family, task_of(new.id), old, new)
         if not looked_after_by(new):
             self.invited.pop(new.id, None)
         outbox = self._outbox
-        outbox.put(Table.JOB.key(new.id), new)
+        outbox.put_encoded(Table.JOB.key(new.id), encoded or msgspec.msgpack.encode(new))
         outbox.note_change(new.id, of_state=new.state is not old.state)
         if new.state is not old.state:
             self.on_change(family, [task_of(new.id)] if new.state in FINAL_STATES else ())
@@ -480,7 +489,8 @@ class Jobs:
             self._throttle(family)
 
     def _swap(self, family: Family, task: int, old: JobRecord, new: JobRecord | None) -> None:
-        self._unpack(family, task)
+        if not isinstance(family.records.get(task), JobRecord) or old.state in FINAL_STATES:
+            self._unpack(family, task)
         if family.number in self._behind:
             self._catch_up(family, task)
         if task not in family.records:
@@ -489,19 +499,31 @@ class Jobs:
                 self._line_up(family, family.demand(old.needs), REST, -1)
         elif (
             new
-            and looked_after_by(new)
-            and (new.state, new.campus, new.needs) == (old.state, old.campus, old.needs)
-            and (new.priority, is_stuck(new)) == (old.priority, is_stuck(old))
+            and new.campus == old.campus
+            and new.needs == old.needs
+            and _is_active(old)
+            and _is_active(new)
         ):
-            family.records[task] = new  # a save or a repair, which is nearly every change
-            self._count_bytes(family, stored_bytes(new) - stored_bytes(old))
-            if family.progress:
-                family.progress.count(task, old, -1)
-                family.progress.count(task, new, +1)
+            self._swap_active(family, task, old, new)
             return
         else:
             self._count_record(family, task, old, -1)
         self._enter(family, task, new)
+
+    def _swap_active(self, family: Family, task: int, old: JobRecord, new: JobRecord) -> None:
+        """As counting the one out and the other in. Nearly every change is a start, a save or a note."""
+        family.records[task] = new
+        if new.output is not old.output or new.results is not old.results:
+            self._count_bytes(family, stored_bytes(new) - stored_bytes(old))
+        if new.state is not old.state:
+            for state, change in ((old.state, -1), (new.state, +1)):
+                family.recorded[state] = family.recorded.get(state, 0) + change
+                self._count_state(family, state, change)
+            if more := (old.state in _SLOTLESS) - (new.state in _SLOTLESS):
+                self._queue.count_slots(new.user, more * slots_for(new.needs))
+        if family.progress and (new.state is not old.state or new.use is not old.use):
+            family.progress.count(task, old, -1)
+            family.progress.count(task, new, +1)
 
     def _enter(self, family: Family, task: int, record: JobRecord | None) -> None:
         family.records[task] = record
@@ -532,10 +554,10 @@ class Jobs:
                 del self.on_campus[campus][record.id]
             if record.awaits_turn:
                 self._line_up(family, replace(family.demand(record.needs), home=campus), task, change, record)
-            elif record.state is not JobState.HELD and record.state not in FINAL_STATES:
+            elif record.state not in _STOPPED:
                 family.active += change  # a stranded or finishing job may run again without another turn
                 self._throttle(family)
-                if record.state not in (JobState.STRANDED, JobState.FINISHING):
+                if record.state not in _SLOTLESS:
                     self._queue.count_slots(record.user, change * slots_for(record.needs))
         elif record.state is JobState.QUEUED:
             self._line_up(family, family.demand(record.needs), task, change, record)
