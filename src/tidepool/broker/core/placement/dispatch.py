@@ -29,6 +29,8 @@ MOST_RESERVING = 8  # users in a round, since each has every host compared
 MOST_UNSEEN = 100  # a controller places all that it is sent in one turn, and is silent meanwhile
 SIBLINGS_PULL = 0.04  # of a campus's slots: an array's inputs then cross fewer uplinks
 WORTH_A_WAIT = 0.1  # of its slots: a campus that is so much emptier is waited for, while it places jobs
+ROOMY = 0.85  # a campus that is less full than this has room for its restores, and waits for no other
+STALLED_SECONDS = 5.0  # nor does any wait for one that has taken up none of its jobs for so long
 LAST_RESORT = 3.0  # beyond any other pressure: a campus that cannot save its jobs well gets what fits nowhere
 EASY_LINK_USE = 0.7  # of a budget. Use beyond it counts against a campus as its busy slots do.
 MOST_LAB_STRAIN = 0.04  # saves fill lab links by design, so more would only unbalance the campuses
@@ -50,6 +52,7 @@ class Intake:
     link_strain: float = 0.0
     dispatched: int = 0  # since its `Assign`
     unseen: deque[Place] = field(default_factory=deque)  # dispatched, and not yet counted in `load`
+    moved_at: float = 0.0  # when the first of those was sent, or some were last counted
     fed: deque[int] = field(default_factory=lambda: deque(maxlen=64))  # submissions whose inputs it has
     misfits: list[Demand] = field(default_factory=list)  # of the jobs in `load.misfits`
     backoffs: dict[Demand, float] = field(default_factory=dict)  # handed back; until when
@@ -90,6 +93,11 @@ class Dispatcher:
     def waiting_restores(self) -> int:
         return sum(intake.load.waiting_restores for intake in self.intakes.values())
 
+    @property
+    def wants_slots(self) -> bool:
+        """For restores or moves, which go before the queue."""
+        return self._ripens_at is not None
+
     def state_as_known(self, campus: CampusName, state: HostState) -> HostState:
         """With no controller there, a host's last state is only a memory."""
         return HostState.SILENT if state.in_touch and campus not in self.intakes else state
@@ -111,6 +119,7 @@ class Dispatcher:
         intake.link_strain = _link_strain(campus, load)
         while len(intake.unseen) > max(0, intake.dispatched - load.jobs_seen):
             intake.unseen.popleft()
+            intake.moved_at = self._clock.now
         intake.ripening = min(intake.ripening, intake.openings)
         intake.ripe = min(intake.ripe, intake.openings)
         if not (self.waiting_restores or any(each.load.waiting_moves for each in self.intakes.values())):
@@ -130,6 +139,8 @@ class Dispatcher:
             self._begin_period(keep_ripened=True)
             self.wake()
         for intake in self.intakes.values():
+            if len(intake.unseen) >= MOST_UNSEEN and now >= intake.moved_at + STALLED_SECONDS:
+                self.wake()
             for demand in [demand for demand, until in intake.backoffs.items() if until <= now]:
                 del intake.backoffs[demand]
                 self.wake()
@@ -265,7 +276,7 @@ class Dispatcher:
 
         campuses = sorted(self._open_to(demand), key=cost)
         if demand.home is None and (emptiest := self._catching_up(demand, places)) < inf:
-            campuses = [each for each in campuses if cost(each)[1] < emptiest + WORTH_A_WAIT]
+            campuses = [each for each in campuses if cost(each)[1] < max(ROOMY, emptiest + WORTH_A_WAIT)]
         fitting = (places.find(campus, demand) for campus in campuses)
         cramped = (
             places.short_of_disk.get((c, demand)) for c in campuses if self._would_clear_disk(c, demand)
@@ -285,6 +296,7 @@ class Dispatcher:
                 self._pressure(campus, intake)
                 for campus, intake in behind
                 if intake.openings
+                and self._clock.now < intake.moved_at + STALLED_SECONDS
                 and demand not in intake.backoffs
                 and allows(demand.campuses, campus)
                 and places.find(campus, demand)
@@ -333,6 +345,7 @@ class Dispatcher:
         intake.dispatched += 1
         if family.submission.spec.inputs and number not in intake.fed:
             intake.fed.append(number)
+        intake.moved_at = intake.moved_at if intake.unseen else self._clock.now
         intake.unseen.append(place)
         intake.ripe = max(0, intake.ripe - 1)
         intake.ripening = max(0, intake.ripening - 1)
