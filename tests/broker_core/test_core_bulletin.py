@@ -62,10 +62,17 @@ def test_a_room_that_shrinks_a_little_goes_once_in_a_round(pool):
     assert lines_in_mail(pool) == [with_slots(4)]
 
 
-def test_half_of_a_room_and_a_freed_slot_go_at_once(pool):
+def test_half_of_a_room_and_a_first_free_slot_go_at_once(pool):
     assert say(pool, with_slots(5)) == []
-    for slots in (4, 2, 3, 1, 0):
+    for slots in (4, 2, 1, 0, 1):
         assert say(pool, with_slots(slots)) == [with_slots(slots)]
+    assert say(pool, with_slots(2)) == []
+
+
+def test_every_freed_slot_goes_at_once_while_a_restore_waits(pool):
+    say(pool, with_slots(2))
+    pool.open("south", 0, restores=1)
+    assert say(pool, with_slots(3)) == [with_slots(3)]
 
 
 @pytest.mark.parametrize(

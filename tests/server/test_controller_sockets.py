@@ -2,14 +2,18 @@
 
 import asyncio
 from contextlib import asynccontextmanager
+from itertools import pairwise
+from types import SimpleNamespace
 
 import pytest
 from aiohttp import web
 
+from tidepool.broker.sites import _Link
 from tidepool.broker.tasks import first_of, until
 from tidepool.model.errors import TidepoolError
 from tidepool.model.host_messages import Beat
-from tidepool.model.site_messages import FromCampus, FromSite, Roster, SiteHello, ToSite, Witness
+from tidepool.model.job import Stamp
+from tidepool.model.site_messages import FromCampus, FromSite, Invite, Roster, SiteHello, ToSite, Witness
 from tidepool.net.channel import SMALL_FRAME_BYTES, accept, connect
 from tidepool.net.http import client_session, serve
 from tidepool.net.identity import Role, tls_name
@@ -73,6 +77,28 @@ async def test_bad_messages_end_only_their_own_connection(pool):
             assert reason in channel.reason
     pool.submit(1)
     assert pool.log("broker1").count("Leading in term") == 1
+
+
+async def test_other_work_gets_its_turns_while_a_controllers_backlog_is_read():
+    witness, invite, seen = Witness(Stamp(1, "term", "mac")), Invite("host", "1"), []
+
+    class Backlog:
+        on_life = staticmethod(lambda heard: None)
+
+        async def __aiter__(self):
+            yield FromCampus("campus1", 1, (invite,) * 2000 + (witness,))
+            for _ in range(200):
+                yield FromCampus("campus1", 1, (invite,) * 10)
+
+    core = SimpleNamespace(sites=SimpleNamespace(receive=lambda link, message: seen.extend(message.items)))
+    link = _Link(SimpleNamespace(apply=lambda use: use(core)), Backlog(), SimpleNamespace(heard=lambda: None))
+    link._id, counts = 1, [0]
+    listening = asyncio.create_task(link._listen())
+    while not listening.done():
+        await asyncio.sleep(0)
+        counts.append(len(seen))
+    assert seen == [witness] + [invite] * 4000
+    assert max(after - before for before, after in pairwise(counts)) < 500
 
 
 async def test_only_a_current_controller_is_let_in(pool):

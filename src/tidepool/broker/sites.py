@@ -8,6 +8,7 @@ from aiohttp import web
 
 from tidepool.broker.commit_loop import CommitLoop
 from tidepool.broker.core import BrokerCore, LinkId
+from tidepool.broker.core.sites import SLICE_ITEMS, slices_of
 from tidepool.broker.echo import Echo
 from tidepool.broker.leadership import Leadership
 from tidepool.broker.tasks import first_of
@@ -71,9 +72,15 @@ class _Link:
 
     async def _listen(self) -> None:
         self._channel.on_life(self._heard)
+        taken = 0
         async for message in self._channel:
-            self._commit_loop.apply(partial(self._take, message))
-            self._heard()
+            for part in slices_of(message) if isinstance(message, FromCampus) else [message]:
+                if taken >= SLICE_ITEMS:  # frames that have already arrived are read without a pause
+                    taken = 0
+                    await asyncio.sleep(0)
+                taken += len(part.items) if isinstance(part, FromCampus) else 0
+                self._commit_loop.apply(partial(self._take, part))
+                self._heard()
 
     def _heard(self) -> None:
         self._beats_unheard = 0

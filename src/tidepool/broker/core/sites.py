@@ -51,6 +51,7 @@ from tidepool.model.site_messages import (
 from tidepool.model.views import Member, Role
 
 VACANT_SECONDS = 5.0  # for a controller to come back, before another address may have its name
+SLICE_ITEMS = 250  # of a controller's, between other work (rule 21)
 
 
 class Sites:
@@ -79,7 +80,7 @@ class Sites:
         self._lost_saves = lost_saves
         self._trust = trust
         self._clock = clock
-        self.bulletin = Bulletin(outbox, directory, clock)
+        self.bulletin = Bulletin(outbox, directory, dispatcher, clock)
         self._names: dict[LinkId, str] = {}
         self._last_link = 0
         self._runs: dict[str, str] = {}  # of each controller's latest link
@@ -152,8 +153,7 @@ class Sites:
 
     def receive(self, link: LinkId, message: FromCampus) -> None:
         serves = self._outbox.routes.get(message.campus) == (link, message.generation)
-        # What a host has shown counts before its presence does, which the same message may report first.
-        for item in sorted(message.items, key=lambda each: not isinstance(each, Witness)):
+        for item in _witnesses_first(message):
             if link not in self._names or self._outbox.halt:
                 return
             if isinstance(item, Stranger) and item.is_astray:
@@ -305,6 +305,20 @@ class Sites:
         plans = Plans(self._assignments.plans())
         for campus in self._outbox.routes:
             self._outbox.send(campus, plans)
+
+
+def slices_of(message: FromCampus) -> list[FromCampus]:
+    if len(message.items) <= SLICE_ITEMS:
+        return [message]
+    items = _witnesses_first(message)
+    return [replace(message, items=items[at : at + SLICE_ITEMS]) for at in range(0, len(items), SLICE_ITEMS)]
+
+
+def _witnesses_first(message: FromCampus) -> tuple[CampusRequest, ...]:
+    """What a host has shown counts before its presence does, which the same message may report first."""
+    if Witness not in map(type, message.items):
+        return message.items
+    return tuple(sorted(message.items, key=lambda each: not isinstance(each, Witness)))
 
 
 def _has_nothing(report: JobReport) -> bool:
