@@ -13,6 +13,7 @@ from tidepool.site.placement.disk import disk_for
 from tidepool.site.services.speeds import FLAPS
 
 WHOLE = replace(LONG, size=32 * MIB, delta_size=32 * MIB)
+FAR = Desktop("south-a1", "south", "south-a", architecture="none")
 
 
 def state_of(pool):
@@ -35,7 +36,7 @@ def test_a_near_host_that_was_full_hides_no_other_from_a_copy_that_crosses_an_up
 
 
 def test_a_near_host_that_keeps_breaking_off_is_better_than_a_thin_uplink():
-    pool = Pool((*grid("north", 3, 1), *grid("south", 1, 1)), (CampusPlan("north", uplink=MIB // 8),))
+    pool = Pool((*grid("north", 3, 1), FAR), (CampusPlan("south", uplink=MIB // 8),))
     state = state_of(pool)
     for lab in "abc" * FLAPS:
         state.speeds.came_back(state.fleet.hosts[f"north-{lab}1"])
