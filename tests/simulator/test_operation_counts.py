@@ -9,7 +9,7 @@ from drills.bench.operations import Counts, count, record_runs
 
 MOST = {
     "start": Counts(reports=3, orders=3, looks=5, writes=2),
-    "save": Counts(reports=4, orders=8, looks=7, writes=1),
+    "save": Counts(reports=4, orders=8, looks=4, writes=1),
     "restore": Counts(reports=4, orders=5, looks=8, writes=2),
     "reboot": Counts(reports=12, orders=13, looks=19, writes=3),
 }

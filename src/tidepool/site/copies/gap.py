@@ -30,7 +30,7 @@ class Gap:
             if not self._bring(job, copy, sources, job.save.capture):
                 self._state.clock.again_in(self._state.tuning.retry_seconds)
             elif is_holder and runner:
-                is_leaving_lab = all(host.lab is runner.lab for host in sources)
+                is_leaving_lab = all(host.lab is runner.lab for host in self._sources(job, copy))
 
     def bring_origin(self, job: Job, draft: Capture, host: Host) -> bool:
         """False if no source can serve that host now."""
