@@ -13,6 +13,8 @@ from tidepool.policy.links import Link
 from tidepool.site.job import Job
 from tidepool.site.state import CampusState
 
+CROWD = 64  # for so many that wait, as many again may pass
+
 
 @dataclass(slots=True)
 class _Gate:
@@ -46,7 +48,7 @@ class Gates:
         tuning = self._state.tuning
         level = log(max(job.size, tuning.least_band_bytes), tuning.band_ratio)
         gate = self._gate_of[job] = self._gates.setdefault((link, int(level)), _Gate(link))
-        if self._is_open(gate):
+        if not gate.waiting and self._is_open(gate):
             gate.passed[job] = job.size
             return
         gate.waiting[job] = job.size
@@ -71,5 +73,8 @@ class Gates:
         return size
 
     def _is_open(self, gate: _Gate) -> bool:
+        """Some that have passed wait for other links, and the link with the longest queue must not idle."""
         passed = len(gate.passed)
-        return passed < self._least or self.is_brief(gate.link, passed * next(iter(gate.passed.values())))
+        if passed < self._least * (1 + len(gate.waiting) // CROWD):
+            return True
+        return self.is_brief(gate.link, passed * next(iter(gate.passed.values())))
