@@ -32,6 +32,7 @@ from tidepool.model.site_messages import Assign, Change, Directory, JobNews, Not
 from tidepool.model.spec import Origin
 from tidepool.policy.links import Plans
 from tidepool.site.controller import CLONE
+from tidepool.site.state import REMARK_SECONDS
 
 SHUNNED_SECONDS = 70.0
 FAR_NOTICE_SECONDS = 15.0
@@ -63,6 +64,7 @@ class Oracle:
         self._labels: dict[JobId, set[str]] = {}
         self._changed_at: dict[JobId, float] = {}
         self._remarks: dict[tuple[JobId, int], tuple[str, float]] = {}  # by version: the code, and since when
+        self._passed_over_at: dict[JobId, float] = {}
         self._state_since: defaultdict[JobId, float] = defaultdict(float)
         self._captures: dict[Key, tuple[Run, State]] = {}
         self._damaged: set[tuple[str, Key]] = set()
@@ -161,7 +163,9 @@ class Oracle:
             self._check_surplus(machines[receiver].desktop, item.record, item.record.checkpoint)
             self._surplus.add((receiver, (item.job, item.record.checkpoint)))
         if isinstance(item, Change) and isinstance(note := item.action, Note) and note.is_remark:
-            self._remarks[item.job, item.version] = note.code, self._world.clock.now - note.age
+            self._remarks[item.job, item.version] = note.code, (at := self._world.clock.now - note.age)
+            if note.code != Reason.RESTORE_WAITS_FOR_SLOT and at <= self._passed_over_at.get(item.job, -inf):
+                del self._passed_over_at[item.job]
         for record in [each.record for each in item.jobs] if isinstance(item, Assign) else ():
             if self._remarks.get((record.id, record.version), ("",))[0] != record.reason_code:
                 self._remarks.pop((record.id, record.version), None)  # that leader has not heard it
@@ -613,7 +617,15 @@ class Oracle:
             # A new job that resumes another's snapshot is a restore too, and no other such goes before it.
             is_ahead = other.epoch > 0 or (other.campus == host.campus and not self.bound_to(new))
             passed_over = fits and not other.faults and is_ahead
-            require(not passed_over, "rule 13", f"{new.id} got a slot while {other.id} waited to be restored")
+            if passed_over and other.id not in self._passed_over_at:
+                self._passed_over_at[other.id] = now
+                self._world.clock.after(2 * REMARK_SECONDS, self._check_it_had_a_host, other.id, new.id)
+
+    def _check_it_had_a_host(self, job: JobId, new: JobId) -> None:
+        """The remark that says so is held back for a moment, and is dated."""
+        require(
+            job not in self._passed_over_at, "rule 13", f"{new} got a slot while {job} waited to be restored"
+        )
 
     def _is_too_old(self, host: Desktop, job: JobId) -> bool:
         """It does not ask `Offer.suits`, which would excuse whatever the product wrongly rules out."""
