@@ -1,6 +1,6 @@
 # 11301: some work is still repeated with no reason
 
-State: open in one of its three kinds. It costs time, and no answer.
+State: open in two of its four kinds. It costs time, and no answer.
 
 **Found by** [the account of work](../accounting-for-work.md), with `python -m drills.chaos --long-jobs`. On 0.6.0, 21 of 200 seeds broke rule 17. On ffeccf1d, 4 of seeds 2000 to 2239 did, and 3 of 141007000 to 141007119.
 
@@ -28,4 +28,10 @@ In seed 157007030 a host parks its job and reboots while its controller is pause
 
 Naming each such capture as a draft would cost a write for each save. Sending the proposal with each copy would cost none, but changes the peers' protocol and the copy store. Neither was built.
 
-**Test.** An expected failure in `tests/site/test_site_known_limits.py`.
+## Open: a parked capture outlives the peer's draft
+
+In seed 157047021 a job resumes on its own host after a reboot, and that host loses power 20 s later, before its origin has reached a holder. Naming the parked capture as the draft had outlived the one on a peer, so the job goes back to its save.
+
+A line keeps one draft for each instance, and a trial descends only from that. Keeping the earlier one until the origin has left its host needs a second in the record, which hosts of 0.6.0 would delete all the same. It was not built.
+
+**Tests.** Two expected failures in `tests/site/test_site_known_limits.py`.

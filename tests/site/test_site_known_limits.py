@@ -8,7 +8,7 @@ from tests.site.test_site_alone import cut_off
 from tests.site.test_site_drains import drain
 from tests.site.test_site_furthest_work import reclaim
 from tests.site.test_site_open_bugs import open_bug
-from tests.site.test_site_reboots import HEAVY, new_pool, reboot
+from tests.site.test_site_reboots import HEAVY, new_pool, reboot, with_an_old_save
 from tidepool.broker.core.schema import Account
 from tidepool.model.fleet import CampusPlan, LabPlan
 
@@ -120,3 +120,16 @@ def test_a_job_goes_on_from_a_save_that_had_reached_one_holder(is_replaced):
         controller.start()
     pool.until(lambda: len(pool.starts(job)) == 2, 600)
     assert len(first.lines) - len(pool.starts(job)[1].began_with) < 20
+
+
+@open_bug("11301: the parked capture outlives the peer's draft before it has left its host")
+def test_a_job_keeps_its_draft_if_its_host_is_lost_just_after_a_reboot():
+    job = with_an_old_save(pool := new_pool())
+    runner, draft = pool.runner(job), pool.oracle.records[job].draft
+    pool.barriers.rates[runner.node] = MIB / 4
+    reboot(pool, runner, 20.0)
+    pool.until(lambda: len(pool.starts(job)) == 2)
+    pool.run(5)
+    runner.power_off()
+    pool.until(lambda: len(pool.starts(job)) == 3, 600)
+    assert pool.starts(job)[2].origin.number >= draft.number

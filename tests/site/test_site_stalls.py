@@ -3,9 +3,12 @@
 from drills.chaos.layout import MIB, Desktop, grid
 from tests.chaos.scripted import Pool
 from tests.site.test_site_alone import cut_off
-from tests.site.test_site_drafts import record
+from tests.site.test_site_drafts import THIN, record
 from tests.site.test_site_reboots import AS_GOOD, reboot
+from tests.site.test_site_trials import drafted_job
 from tidepool.host.core.events import Going, Welcomed
+from tidepool.host.core.instance import Instance
+from tidepool.host.core.run import Role
 from tidepool.model.fleet import CampusPlan, LabPlan
 
 
@@ -100,3 +103,18 @@ def test_no_trial_is_started_only_to_be_dropped_for_a_revoked_host():
     pool.until(lambda: record(pool, job).epoch > trial.epoch, 60)
     pool.run(5)
     assert len(pool.starts(job)) == 3
+
+
+def test_a_host_that_drops_each_trial_unstarted_is_not_given_them_without_end(monkeypatch):
+    """As one does that follows a line of a cut-off, which its controller has found to be behind."""
+    pool = Pool(grid("north", 3, 3), THIN, link_fill=0.02)
+    job = drafted_job(pool)
+    draft, is_stale = record(pool, job).draft, Instance.is_stale
+
+    def drops_trials(instance, line):
+        return instance.run.role is Role.TRIAL or is_stale(instance, line)
+
+    monkeypatch.setattr(Instance, "is_stale", drops_trials)
+    pool.runner(job).kill()
+    pool.until(lambda: len(pool.starts(job)) == 2, 300)
+    assert pool.starts(job)[1].origin == draft

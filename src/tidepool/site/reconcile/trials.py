@@ -226,7 +226,8 @@ class Trials:
         """What it captured is resumed from or saved, as a lost runner's would be. False if nothing is."""
         state, ending = self._state, instance.ending if instance else None
         self._rival(job, host, instance)
-        if ending and _has_failed(ending.outcome) and trial.placement.ticket not in job.run.failed_trials:
+        has_failed = _has_failed(ending.outcome) if ending else self._was_refused(job, host)
+        if has_failed and trial.placement.ticket not in job.run.failed_trials:
             job.run.failed_trials.add(trial.placement.ticket)
             state.health.back_off(job, host, state.tuning.recheck_seconds)
         is_dead = host.in_touch or host.is_known_gone
@@ -243,6 +244,13 @@ class Trials:
         else:
             self._drop(job, host)
         return False
+
+    def _was_refused(self, job: Job, host: Host) -> bool:
+        """Its host dropped it unstarted, as one does that follows a line which was never handed in."""
+        run, state = job.run, self._state
+        if run.started_at is None or not run.is_start_assumed or not host.in_touch:
+            return False
+        return host.since < run.started_at > state.clock.now - state.tuning.recheck_seconds
 
     def _is_all_at_stake(self, job: Job, host: Host) -> bool:
         """No draft of its line is in reach, and it has enough work to be worth a longer line."""
