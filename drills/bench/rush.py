@@ -4,15 +4,18 @@
 
 The brokers, etcd and the controllers are real, and the hosts are imitated, with eight slots each. Jobs come
 in arrays with inputs, a few users own most of them, and readers ask for their statuses throughout.
+At last each job's status, history, output and result are read back and checked.
 """
 
 import itertools
 import random
+import tempfile
 import threading
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
+from pathlib import Path
 
 from drills.bench.crowd import Crowd, empty_fleet, labs_of
 from drills.bench.gauges import (
@@ -21,13 +24,14 @@ from drills.bench.gauges import (
     leader_of,
     local_pool,
     pid_of,
+    require,
     server_processes,
     show,
     spread,
     timed,
     wait_until,
 )
-from drills.bench.printing import SIGNAL_FILE, PrintingHost, ending_command
+from drills.bench.printing import RESULT_FILE, SIGNAL_FILE, PrintingHost, ending_command, output_of, result_of
 from drills.bench.trials import parser_of
 from tidepool import durable
 from tidepool.local.pool import LocalPool
@@ -38,7 +42,7 @@ from tidepool.model.views import Role
 
 SLOTS, SLOTS_A_JOB = 8, 1.2
 ARRAY_SIZES = (10, 100)
-SUBMITTERS = 4
+SUBMITTERS, READERS_BACK = 4, 24
 PATIENCE_SECONDS = 900.0
 
 
@@ -63,6 +67,8 @@ class Rush:
         with self._phase("Ends"):
             durable.write_file(self._pool.path / SIGNAL_FILE, str(time.time()).encode())
             self._until(lambda: self._count(JobState.SUCCEEDED))
+        with self._phase("Reading back"), ThreadPoolExecutor(READERS_BACK) as threads:
+            list(threads.map(self._read_back, self._arrays))
         if self._waits:
             show("An array's jobs are read", spread(self._waits))
 
@@ -86,6 +92,17 @@ class Rush:
         (given := self._pool.path / f"input{time.time_ns()}").write_bytes(random.randbytes(1000))
         spec = JobSpec(ending_command(1, 0), array=size, checkpoint_every=600)
         self._arrays.append((user, self._clients[user].submit(spec, inputs=[given])))
+
+    def _read_back(self, owned: tuple[UserName, JobId]) -> None:
+        client = self._clients[owned[0]]
+        for job in [each.id for each in client.tasks(owned[1])]:
+            size, output = client.status(job).output_bytes, b"".join(client.logs(job))
+            require(output and output == output_of(job, size), f"{job}'s output is right")
+            require(client.history(job).instances[-1].exit_code == 0, f"{job}'s history has its end")
+            with tempfile.TemporaryDirectory() as folder:
+                client.fetch(job, folder)
+                result = Path(folder, RESULT_FILE).read_bytes()
+            require(result == result_of(job, size), f"{job}'s result follows from its output")
 
     def _count(self, state: JobState) -> int:
         return self._admin.pool().jobs.get(state, 0)

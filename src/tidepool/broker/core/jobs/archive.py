@@ -43,8 +43,9 @@ class _Rows(Struct, array_like=True):
 
 _encode = msgspec.msgpack.encode
 _decode_rows = msgspec.msgpack.Decoder(dict[int, _Rows]).decode
-_decode_record = msgspec.msgpack.Decoder(JobRecord).decode
-_decode_submission = msgspec.msgpack.Decoder(Submission).decode
+# One request looks its job up several times.
+_decode_record = lru_cache(8)(msgspec.msgpack.Decoder(JobRecord).decode)
+_decode_submission = lru_cache(8)(msgspec.msgpack.Decoder(Submission).decode)
 
 
 class Archive:
