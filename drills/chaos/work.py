@@ -212,7 +212,7 @@ class WorkAccount:
         sites = {f"{each.desktop.campus}-site" for each in (machine, target) if each}
         controllers = (f"{campus}-site" for campus in self._world.layout.campuses)  # any may stand in
         paths = [{machine.node, other} for other in (*controllers, target and target.node)]
-        if target is None or len(sites) > 1:
+        if target is None or len(sites) > 1 or machine.controller != target.controller:
             brokers = [f"broker{number + 1}" for number in range(self._world.layout.brokers)]
             paths += [{site, broker} for site in sites for broker in brokers]
         network = self._world.network
