@@ -79,7 +79,7 @@ class Reconciler:
     def keep_slot(self, job: Job, host: Host) -> None:
         """That host has the job parked."""
         parked = host.holdings[job.id].parked
-        is_new = parked and parked.checkpoint not in (*job.run.weighed, job.origin)
+        is_new = parked and parked.checkpoint not in job.run.weighed and parked.checkpoint != job.origin
         if parked and is_new and not (host.is_leaving or job.recorded.has_outlived(parked.checkpoint)):
             self._candidates.keep_slot(job, host)
 
