@@ -69,7 +69,8 @@ def test_the_hosts_of_jobs_with_a_capture_in_hand_go_first_and_the_longest_waiti
     post(core, ControllerAssignment("north", 2, "me", yours=True))
     assign = Assign((CampusPlan("north"),), HOSTS, tuple(jobs))
     core.from_broker(ToCampus("north", 2, Stamp(1, "term", ""), (assign,)), 0.0)
-    assert [each.connection for each in sent(core)[:9]] == hosts_of(90) + hosts_of(70) + hosts_of(0)
+    first = [each.connection for each in sent(core)[:10]]
+    assert first == hosts_of(80)[:1] + hosts_of(90) + hosts_of(70) + hosts_of(0)
     core.host_has_capture(hosts_of(60)[0], InHand("60", NEXT))
     assert [each.connection for each in sent(core, 0.3)[:3]] == hosts_of(60)
 

@@ -17,6 +17,7 @@ from tidepool.site.session import Connection
 
 MOST_UNANSWERED = 32  # so that hellos come no faster than they are read, and hold up no beat and no save
 KEPT_CAPTURES = 16  # of one host
+UNTOLD_ANSWERS = 16  # the latest may have died with the controller, and their runners wait for them
 
 
 @dataclass(slots=True)
@@ -90,15 +91,14 @@ class WaitingRoom:
         if not (waiting := self._campuses.get(campus)):
             return
         records = {news.record.id: news.record for news in assign.jobs}
-        captures = (
-            each for connection in waiting.values() for each in self._places[connection].captures.items()
-        )
-        in_hand = [
-            (turn, record)
-            for job, (turn, checkpoint) in captures
-            if (record := records.get(job)) and _awaits_answer(record, checkpoint)
-        ]
-        for _, record in sorted(in_hand):
+        told = (each for connection in waiting.values() for each in self._places[connection].captures.items())
+        answered: deque[JobRecord] = deque(maxlen=UNTOLD_ANSWERS)
+        in_hand: deque[JobRecord] = deque()
+        for job, (_, checkpoint) in sorted(told, key=lambda each: each[1][0]):
+            if record := records.get(job):
+                (in_hand if _awaits_answer(record, checkpoint) else answered).append(record)
+        self._urgent += self._waiting(campus, (each.runner.host for each in answered if each.runner))
+        for record in in_hand:
             self.hurry(campus, record)
         self.call(campus, (host for record in records.values() for host in _hosts_of(record)))
         self.call(campus, (info.name for info in assign.hosts))
