@@ -1,6 +1,8 @@
 """What a follower does, and knows, before it leads."""
 
 import asyncio
+import weakref
+from math import inf
 
 import pytest
 
@@ -8,6 +10,7 @@ from tidepool.broker import vigil
 from tidepool.broker.head_start import HeadStart
 from tidepool.broker.ledger import checksum
 from tidepool.broker.tasks import until
+from tidepool.node import heap
 
 RECORDS = [("format", b"1"), ("job/1", b"old")]
 TERM = checksum.checked_id("term")
@@ -27,6 +30,28 @@ async def test_an_early_core_is_used_once_and_only_for_its_own_records_and_term(
     await head_start.core_for(records, term)
     assert len(built) == builds + 1
     ready.cancel()
+
+
+async def test_a_needless_core_is_freed_though_the_collector_comes_by(monkeypatch):
+    class Core:
+        def __init__(self, *given):
+            self.itself = self
+            built.append(weakref.ref(self))
+            heap.Collector().review(inf)
+
+    monkeypatch.setattr("tidepool.broker.head_start.KEPT_SECONDS", 0)
+    monkeypatch.setattr(heap, "MANY_OBJECTS", 0)
+    built, omens = [], asyncio.Queue()
+    omens.put_nowait(("term", RECORDS))
+    ready = asyncio.create_task(HeadStart(Core, None).keep_ready(omens.get))
+    async with asyncio.timeout(30):
+        await until(lambda: built and built[0]() is None)
+    ready.cancel()
+
+
+@pytest.fixture(autouse=True)
+def collecting(monkeypatch):
+    monkeypatch.setattr("tidepool.broker.head_start.put_off_collections", lambda: None)
 
 
 def looks(watch, count, *beating):

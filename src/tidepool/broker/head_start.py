@@ -4,6 +4,7 @@ That core is used only if the new term then reads, and checks, exactly the recor
 """
 
 import asyncio
+import gc
 import logging
 import time
 from collections.abc import Awaitable, Callable
@@ -13,7 +14,7 @@ from tidepool.broker.core import BrokerCore
 from tidepool.broker.ledger import checksum
 from tidepool.broker.ledger.cold import Read, whole
 from tidepool.broker.ledger.interface import Record
-from tidepool.node.heap import put_off_collections
+from tidepool.node.heap import put_off_collections, venture
 
 KEPT_SECONDS = 3.0  # once built. Its clock has stood still since.
 BUSY_SHARE = 0.05  # of a core, that a leader which is often late may cost
@@ -43,17 +44,22 @@ class HeadStart:
     async def keep_ready(self, foresee: Callable[[], Awaitable[tuple[str, list[Record]]]]) -> NoReturn:
         """`foresee` waits until a term is likely to be ours soon, and gives its id and its records."""
         while True:
-            term, stored = await foresee()
-            put_off_collections()
-            began = time.monotonic()
+            await asyncio.sleep(await self._get_ready(*await foresee()) / BUSY_SHARE)
+
+    async def _get_ready(self, term: str, stored: list[Record]) -> float:
+        """Returns how long the building took."""
+        put_off_collections()
+        began = time.monotonic()
+        with venture():
             try:
                 await self._begin(checksum.checked_id(term), stored)
                 seconds = time.monotonic() - began
-                del stored
                 await asyncio.sleep(KEPT_SECONDS)
             finally:
-                self._early = None
-            await asyncio.sleep(seconds / BUSY_SHARE)
+                was_needless, self._early = self._early is not None, None
+            if was_needless:
+                gc.collect()
+        return seconds
 
     async def _begin(self, term: str, stored: list[Record]) -> None:
         def build() -> BrokerCore | None:

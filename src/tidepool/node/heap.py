@@ -27,6 +27,7 @@ WALK_SHARE = 0.0005  # of a core, which spaces out the walks over everything
 DOUBLED_SECONDS = 6 * 3600.0  # between those, while the machine has memory to spare
 
 _terms: list[None] = []  # that this process leads
+_ventures: list[None] = []
 
 
 def put_off_collections() -> None:
@@ -48,6 +49,16 @@ def leading() -> Iterator[None]:
         _terms.pop()
 
 
+@contextmanager
+def venture() -> Iterator[None]:
+    """What is built meanwhile may all be thrown away, so none of it is left out of later collections."""
+    _ventures.append(None)
+    try:
+        yield
+    finally:
+        _ventures.pop()
+
+
 class Collector:
     def __init__(self) -> None:
         self._walked_at, self._resident = time.monotonic(), _resident()
@@ -60,6 +71,8 @@ class Collector:
 
     def review(self, now: float) -> None:
         """A failed connection is few objects in a cycle, with 256 KiB of buffer. Counting misses that."""
+        if _ventures:
+            return
         is_due, blocks = now >= self._collected_at + COLLECT_SECONDS, sys.getallocatedblocks()
         if not is_due and blocks < self._blocks + SERVER_GC_OBJECTS:  # since counting is a walk too
             self._blocks = min(blocks, self._blocks)
