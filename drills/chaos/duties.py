@@ -30,16 +30,37 @@ class Duties:
         self._world = world
         self._users = users
         self._waited: dict[str, float] = {}
+        self._saves: dict[str, Run] = {}  # those of the duties that are to save an instance
+        self._relayed: dict[str, float] = {}  # the bytes of each that a relay has carried
         self._checked_at = world.clock.now
 
     def check(self) -> None:
         """Call it every few seconds."""
         now, leader = self._world.clock.now, self._world.leader
-        owed = self._owed(leader) if leader and not leader.halted else ()
+        self._saves = {}
+        owed = list(self._owed(leader)) if leader and not leader.halted else []
         before, passed, self._checked_at = self._waited, now - self._checked_at, now
         self._waited = {duty: before[duty] + passed if duty in before else 0.0 for duty in owed}
+        self._relayed = {duty: size for duty, size in self._relayed.items() if duty in self._saves}
+        for duty, run in self._saves.items():
+            self._waited[duty] -= self._seconds_at_floor(duty, run, passed)
         for duty, waited in self._waited.items():
             require(waited < SOON_SECONDS, "duty", f"for {waited:.0f} s, {duty}")
+
+    def _seconds_at_floor(self, duty: str, run: Run, passed: float) -> float:
+        """A full relay owes a large save only a tenth of itself. That excuses the time of two copies."""
+        agents = filter(None, (each.agent for each in self._world.machines.values()))
+        relayed = [each for agent in agents for each in agent.peers.sessions.values() if each.relay]
+        own = [each for each in relayed if each.is_sending and each.order.job == run.job]
+        if not own or self._relayed.get(duty, 0.0) >= 2 * run.program.size:
+            return 0.0
+        plans, tuning = plans_in_force(self._world), self._world.layout.tuning
+        plan = plans.campus(run.machine.desktop.campus)
+        budget = tuning.link_fill * (plan.relay_link or max(plan.host_link, plans.uplink_budget(plan.name)))
+        rate = sum(each.rate for each in own)
+        self._relayed[duty] = self._relayed.get(duty, 0.0) + rate * passed
+        in_use = sum(each.rate for each in relayed if each.is_sending and each.relay is own[0].relay)
+        return passed * min(1.0, rate / (tuning.floor_share * budget)) * (in_use >= BUSY_SHARE * budget)
 
     def _owed(self, leader: BrokerCore) -> Iterator[str]:
         world = self._world
@@ -88,7 +109,9 @@ class Duties:
         is_due = runner and runner.is_executing and spec.checkpoint_every
         for run in filter(None, (runner if is_due else None, trial)):
             if self._can_save(record, run, hosts):
-                yield f"{record.id} could have been saved in epoch {run.epoch} after {record.checkpoint}"
+                duty = f"{record.id} could have been saved in epoch {run.epoch} after {record.checkpoint}"
+                self._saves[duty] = run
+                yield duty
 
     def _live_run(self, placement: Placement | None) -> Run | None:
         run = self._world.oracle.runs.get(placement.ticket) if placement else None

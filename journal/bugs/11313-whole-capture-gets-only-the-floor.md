@@ -10,4 +10,7 @@ State: fixed. It cost time, and no answer.
 
 **Cost.** Other jobs' deltas wait for it.
 
+**The seed failed again** on 6c99408b, with the copy ranked as a first save. The relay was full of other jobs' restores and repairs, which rightly go first, and two copies at its floor take 160 s. Ranking a save as a repair once it is ten intervals late did not help, and was not kept.
+So the duty asked for more than the scheduler promises. It now allows for the time of two copies at that floor, while the relay is full. `tests/chaos/test_stalls_are_caught.py` shows that the same rate on an idle relay is still caught.
+
 **Test.** `tests/site/test_site_whole_saves.py`.

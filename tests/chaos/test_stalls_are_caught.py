@@ -1,13 +1,19 @@
 """The fault simulation objects to a slot that is stolen across campuses, and to work that is left undone."""
 
+import dataclasses
+
 import pytest
+from msgspec.structs import replace
 
 from drills.chaos.duties import Duties
+from drills.chaos.layout import MIB, grid
 from drills.chaos.users import Users
 from drills.chaos.verdict import Broken
 from tests.chaos.scripted import LONG, Pool
 from tests.site.test_site_replicas import NORTH, SOUTH, cancel, start_on_north, switch_off
 from tidepool.broker.core.placement.dispatch import Dispatcher
+from tidepool.model.fleet import CampusPlan
+from tidepool.site.links.transfers import Transfers
 
 
 def free_far_slots_while_restores_wait():
@@ -63,3 +69,18 @@ def test_a_crowded_pool_that_leaves_a_duty_undone_is_caught(monkeypatch, target,
     monkeypatch.setattr(target, lambda *_, **__: None)
     with pytest.raises(Broken, match=f"could have been {duty}"):
         crowd_a_pool()
+
+
+def save_through_an_idle_relay():
+    desktops = tuple(dataclasses.replace(each, dialable=False) for each in grid("north", 3, 1))
+    pool = Pool(desktops, (CampusPlan("north", relay_link=4 * MIB),))
+    users = Users(pool, pool.random)
+    users.owners[pool.submit(replace(LONG, size=64 * MIB))] = "ada"
+    pool.run_until(Duties(pool, users).check, 200, step=2.0)
+
+
+def test_a_save_that_gets_only_its_floor_of_an_idle_relay_is_caught(monkeypatch):
+    save_through_an_idle_relay()
+    monkeypatch.setattr(Transfers, "_ceiling", lambda *_: 0.4 * MIB)
+    with pytest.raises(Broken, match="could have been saved"):
+        save_through_an_idle_relay()
