@@ -212,7 +212,8 @@ class Worker:
             if not covers(state, self._order.record.output):
                 return self._fail(Cause.CANNOT_START, "its checkpoint does not go with the committed output")
             run.began_with = run.lines = state.lines
-            run.fate, self._carried = state.fate, state.carried if self._order.draft else ()
+            draft = self._order.draft
+            run.fate, self._carried = state.fate, state.carried if draft and draft.carries_output else ()
         elif files := self._order.spec.first_files:
             await self._agent.ask_vault(ReadInputs(agent.machine.desktop.name, run.job, files.digest).put_to)
             if self._order.spec.resume_end:  # which the oracle checked when the vault took it
