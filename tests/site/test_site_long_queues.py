@@ -140,3 +140,16 @@ def test_the_lists_of_hosts_follow_the_hosts():
         assert sorted(listed) == sorted((host.name, host.unbooked.free.cores) for host in free)
         offers = [host.offer for host in hosts if host.in_touch]
         assert fleet.offers["north"] == {offer: offers.count(offer) for offer in offers}
+
+
+def test_the_load_of_a_long_queue_is_counted_seldom_and_soon(pool, monkeypatch):
+    campus, (queue, _) = north(pool), crowd(pool, cores=64)
+    now = campus.state.clock.now
+    queue._offered_all_at, campus._chores_at = now, inf
+    counts = count_calls(monkeypatch, slot_queue.SlotQueue, "expected")
+    for turn in range(10):
+        campus.state.unpublished[campus.host("h0")] = None
+        campus.drain(now + turn / 1000, 0.0)
+    assert len(counts) == 1 and campus.next_wake < now + 0.25
+    campus.drain(now + 0.25, 0.0)
+    assert len(counts) == 2

@@ -11,7 +11,11 @@ from tidepool.site.state import CampusState
 
 def span_two_labs(hosts: list[Host]) -> bool:
     """That no one event, a boot included, would empty both of."""
-    return any(host.lab is not hosts[0].lab for host in hosts) and not all(h.lab.is_frail for h in hosts)
+    is_apart = is_lasting = False
+    for host in hosts:
+        is_apart |= host.lab is not hosts[0].lab
+        is_lasting |= not host.lab.is_frail
+    return is_apart and is_lasting
 
 
 def counted(job: Job, holders: list[Host], runner: Host | None) -> list[Host]:

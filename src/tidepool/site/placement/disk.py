@@ -76,10 +76,11 @@ def disk_that_no_host_lends(job: Job, proposal: Proposal, state: CampusState) ->
     likeliest_first = chain([state.runner_of(job)], state.fleet.hosts.values())
     lacking = 0  # a job that suits no host for now is saved all the same, for when one does again
     for host in likeliest_first:
-        if host and not host.is_revoked and job.could_run_on(host):
+        if host and not host.is_revoked:
             if job.could_be_restored_on(host, copy):
                 return 0
-            lacking = disk_with_copy(needs.disk, copy, 0)
+            if job.could_run_on(host):
+                lacking = disk_with_copy(needs.disk, copy, 0)
     return lacking
 
 

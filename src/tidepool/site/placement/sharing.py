@@ -64,7 +64,8 @@ class SharedPlacement:
 
         consider((host for host in holders if host.local), 0.0)
         for lab in sorted(labs_for(state, job.platform, state.fleet.home_labs), key=_backlog):
-            if lab.slots and _backlog(lab) + tuning.shared_memory_loss_seconds < least:
+            has_cores = busy_labs > 0 or lab.free_cores >= job.record.needs.cores
+            if has_cores and _backlog(lab) + tuning.shared_memory_loss_seconds < least:
                 start = state.random.randrange(len(lab.hosts))
                 hosts = islice(chain(lab.hosts[start:], lab.hosts[:start]), MOST_LOOKS)
                 fetch = _backlog(lab) + fetch_seconds(state, job, lab.hosts[0]) if holders else 0.0

@@ -378,13 +378,15 @@ class Candidates:
 
     def _is_sooner_in(self, job: Job, lab: Lab) -> bool:
         host = job.run.candidate.host if job.run.candidate and job.run.phase is RunPhase.PREPARING else None
-        shipment = self._transfers.of(job).get(host) if host else None
-        if not (
-            host and shipment and shipment.bottleneck is host.lab.link.inward
-        ) or self._transfers.has_set_out(shipment):
+        if host is None or host.lab is lab:
             return False
-        there = (lab.link.inward.owed_bytes + job.size) / lab.link.inward.budget
-        return 2 * there + self._state.tuning.recheck_seconds < host.lab.link.inward.backlog_seconds
+        there, here = (lab.link.inward.owed_bytes + job.size) / lab.link.inward.budget, host.lab.link.inward
+        if 2 * there + self._state.tuning.recheck_seconds >= here.backlog_seconds:
+            return False
+        shipment = self._transfers.of(job).get(host)
+        return (
+            shipment is not None and shipment.bottleneck is here and not self._transfers.has_set_out(shipment)
+        )
 
     def _sooner_in_another_lab(self, job: Job, holders: list[Host]) -> Host | None:
         self._fetching.setdefault(job)

@@ -13,6 +13,11 @@ class Admission:
         self._window = 1
         self._weighed: dict[Job, bool] = {}  # whether it had a size by then
 
+    @property
+    def jobs_to_weigh(self) -> int:
+        """For each count of its openings."""
+        return len(self._state.jobs) * self._saves_remotely()
+
     def count_openings(self, spoken_for: int) -> int:
         openings = sum(lab.free_slots for lab in self._state.fleet.home_labs) - spoken_for
         if self._saves_remotely() and openings > 0:

@@ -114,8 +114,8 @@ class FailureDetector:
             del self._due[first]
         if self._due and first.in_touch:  # one that stays for the others would hide those that are overdue
             self._due[first] = self._due.pop(first)
-        hosts = sum(len(lab.hosts) for lab in self._fleet.home_labs if not lab.is_erased)
-        return len(self._due) > max(1.0, MANY_DUE * hosts)
+        hosts = (len(lab.hosts) for lab in self._fleet.home_labs if not lab.is_erased)
+        return len(self._due) > 1 and len(self._due) > MANY_DUE * sum(hosts)
 
     def is_any_due(self) -> bool:
         return any(map(self.is_due_back, self._due))

@@ -273,11 +273,11 @@ class Health:
     # Instances
 
     def started(self, job: Job, host: Host) -> None:
-        served = self._served.setdefault(host, {})
-        served[submission_of(job.id)] = self._clock.now
+        served, submission = self._served.setdefault(host, {}), submission_of(job.id)
+        served[submission] = self._clock.now
         if len(served) > 2:
             del served[min(served, key=served.__getitem__)]
-        if submission_of(job.id) != job.id:
+        if submission != job.id:
             self._array_of(job).starts.setdefault(host, self._clock.now + self._tuning.proof_seconds)
 
     def failed(self, job: Job, host: Host, instance: InstanceReport, outcome: Outcome) -> None:
@@ -512,7 +512,8 @@ class Health:
         return known
 
     def _array_of(self, job: Job) -> _ArrayHealth:
-        known = self._arrays.setdefault(submission_of(job.id), _ArrayHealth())
+        if (known := self._arrays.get(array := submission_of(job.id))) is None:
+            known = self._arrays[array] = _ArrayHealth()
         known.touched_at = self._clock.now
         return known
 

@@ -10,6 +10,7 @@ one of their transfers, for which no job stands still, tries the direct way.
 
 from collections import Counter
 from collections.abc import Hashable
+from functools import lru_cache
 from math import inf
 from random import Random
 from typing import NamedTuple, TypeAlias
@@ -28,6 +29,7 @@ MANY_BREAKS = 3
 TRY_SECONDS = 10.0  # between direct tries for a pair of places, while it is not known how they end
 
 _Pair: TypeAlias = frozenset[Hashable]
+_End: TypeAlias = tuple[LabName, bool]
 
 
 class Relay(NamedTuple):
@@ -193,7 +195,7 @@ class Reach:
         relays = dict.fromkeys(filter(None, (self._relays.get(end.lab.campus) for end in ends)))
         return [each for each in relays if allows(way.campuses, each.campus)]
 
-    def _is_blocked(self, places: list[_Pair]) -> bool | None:
+    def _is_blocked(self, places: tuple[_Pair, ...]) -> bool | None:
         for pair in places:
             if pair in self._direct_at or pair in self._blocked_at:
                 return pair not in self._direct_at
@@ -211,10 +213,16 @@ class Reach:
         return host.address is None and campus in self._relays and self._relays[campus].campus == campus
 
 
-def _places(one: Host, other: Host) -> list[_Pair]:
+def _places(one: Host, other: Host) -> tuple[_Pair, ...]:
     """The nearer first. The hosts of a place that their controller cannot dial count as a place apart."""
-    pairs: list[_Pair] = [frozenset(((one.lab, one.address is None), (other.lab, other.address is None)))]
-    is_closed = one.address is None and other.address is None and one.lab is not other.lab
-    if is_closed or one.lab.campus != other.lab.campus:
-        pairs.append(frozenset((host.lab.campus, host.address is None) for host in (one, other)))
-    return pairs
+    ends = (one.lab.name, one.address is None), (other.lab.name, other.address is None)
+    return _pairs(*ends, one.lab.campus, other.lab.campus)
+
+
+@lru_cache(1 << 14)
+def _pairs(one: _End, other: _End, campus: CampusName, other_campus: CampusName) -> tuple[_Pair, ...]:
+    (lab, is_closed), (other_lab, is_other_closed) = one, other
+    labs = frozenset((one, other))
+    if campus != other_campus or (is_closed and is_other_closed and lab != other_lab):
+        return labs, frozenset(((campus, is_closed), (other_campus, is_other_closed)))
+    return (labs,)
