@@ -1,11 +1,14 @@
 """What a controller says of a job holds up nothing, and is written only if something lasting has changed."""
 
 import pytest
+from msgspec.structs import replace
 
 from drills.chaos.layout import grid
+from tests.chaos.mutants import on_the_wire
 from tests.chaos.scripted import Pool
 from tidepool.host.core import events
-from tidepool.model.site_messages import Change, Claim, Note
+from tidepool.model.job import JobState
+from tidepool.model.site_messages import Assign, Change, Claim, Note
 
 
 def overheard(pool):
@@ -52,3 +55,22 @@ def test_words_are_not_written_and_a_new_leader_is_told_them_again():
     next(each for each in pool.brokers.values() if each.commit_loop).process.kill()
     pool.until(lambda: pool.leader not in (None, old) and pool.status(job).reason_code != "no_controller")
     pool.until(lambda: "vmstat" in pool.status(job).reason, 0.3)
+
+
+def test_a_leader_of_0_6_0_is_sent_only_notes_that_it_answers(monkeypatch):
+    def as_of_old(item, records):
+        return [replace(item, takes_remarks=False) if isinstance(item, Assign) else item]
+
+    on_the_wire(monkeypatch.setattr, as_of_old)
+    changes = overheard(pool := Pool())
+    a_job_that_waits_for_a_slot(pool)
+    assert {each.action.is_remark for each in changes if isinstance(each.action, Note)} == {False}
+
+
+def test_a_remark_on_an_earlier_version_changes_nothing():
+    job = (pool := Pool()).saved_job(checkpoint_every=1000.0)
+    pool.run(1)
+    record = pool.leader.storage.record(job)
+    late = Change(job, record.version - 1, Note(JobState.STRANDED, "It is late.", is_remark=True))
+    pool.call(lambda core: core.sites._changes.apply("north", late))
+    assert pool.leader.storage.record(job) == record
