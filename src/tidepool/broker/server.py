@@ -169,6 +169,8 @@ class Broker:
                 self._forwarder.follow(self._folder.address)
                 with suppress(TidepoolError):
                     self._leadership.commit_loop().apply(self._measure_disk)
+                    for channel in self._leadership.commit_loop().links.values():
+                        forwarded[channel.peer.name] = channel.take_counts()
                     self._leadership.commit_loop().apply(
                         partial(_book_forwarded, self._folder.name, forwarded)
                     )

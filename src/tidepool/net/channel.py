@@ -95,6 +95,7 @@ class Channel(Generic[In, Out]):
         self._max_queued_bytes = max_queued_bytes
         self._queue: deque[bytes] = deque()
         self._queued_bytes = 0
+        self._carried = [0, 0]  # bytes in and out
         self._largest = 0  # of the messages since the queue was last empty
         self._write_seconds: float | None = _WRITE_SECONDS
         self._wake_writer = asyncio.Event()
@@ -114,6 +115,11 @@ class Channel(Generic[In, Out]):
         if not self._transport.is_closing():
             self._transport.set_protocol(_Overheard(self._transport.get_protocol(), heard))
         self._write_seconds = None
+
+    def take_counts(self) -> tuple[int, int]:
+        """The bytes that have come and gone since the last call."""
+        (received, sent), self._carried = self._carried, [0, 0]
+        return received, sent
 
     def send(self, message: Out) -> None:
         """Never blocks or raises. What is sent in one turn of the loop leaves together, in order."""
@@ -195,6 +201,7 @@ class Channel(Generic[In, Out]):
         return []
 
     def _decode(self, frame: bytes | bytearray) -> list[In]:
+        self._carried[0] += len(frame)
         try:
             return [] if self.reason else self._decoder.decode(frame)
         except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
@@ -236,6 +243,7 @@ class Channel(Generic[In, Out]):
             size += len(queue[0])
             batch.append(msgspec.Raw(queue.popleft()))
         self._queued_bytes -= size
+        self._carried[1] += size
         return _encode(batch)
 
     @asynccontextmanager

@@ -98,6 +98,11 @@ def _without_messages(plan: CampusPlan) -> float:
     return _less_messages(plan.uplink * plan.share, MESSAGES_RATE * plan.links_brokers)
 
 
+def books_messages(plan: CampusPlan) -> bool:
+    """Whether controllers' messages are measured and booked there. A wider uplink has room left for them."""
+    return not plan.links_brokers and plan.uplink * plan.share * MESSAGES_SHARES[1] < MESSAGES_RATE
+
+
 def left_for_vaults(plan: CampusPlan, granted: float) -> float:
     """Of one direction of that campus's uplink, while checkpoints are granted that rate on it."""
     budget = _without_messages(plan)

@@ -24,6 +24,8 @@ from tidepool.model.host_messages import CRAWL_SECONDS, Transfer, TransferFailed
 from tidepool.model.ids import JobId
 from tidepool.net.pacer import Pacer
 
+CONNECTION_BYTES = 4096  # of the handshake and small packets, which are much of a small delta on a thin link
+
 log = logging.getLogger(__name__)
 
 
@@ -93,6 +95,7 @@ class HostPeers:
         if order.rendezvous is None:
             raise Unreachable("it is older than 0.5.1")
         line = await self._meetings.meet(session.peer, order.rendezvous, leads=session.sending)
+        pacer.charge(CONNECTION_BYTES)
         async with open_stream(line, pacer, self._throttle, transfer.MAX_MESSAGE_BYTES) as stream:
             watch = asyncio.create_task(self._keep_measuring(session, stream))
             try:

@@ -14,7 +14,7 @@ from tidepool.broker.core.placement.dispatch import Dispatcher
 from tidepool.broker.core.settings import Clock
 from tidepool.model.ids import CampusName
 from tidepool.model.views import Role
-from tidepool.policy.links import left_for_vaults, rate_for_forwarding, rate_for_ledger
+from tidepool.policy.links import books_messages, left_for_vaults, rate_for_forwarding, rate_for_ledger
 
 ASK_SECONDS = 0.25  # how often a vault asks for its shares while it uses any
 CLAIM_SECONDS = 4 * ASK_SECONDS
@@ -59,15 +59,20 @@ class UplinkDivider:
     def book_forwarded(self, leader: str, counts: Mapping[str, tuple[int, int]]) -> None:
         """Has the controllers keep free what followers' requests and their answers take, as none may wait.
 
-        `counts` are those bytes since the last call, by follower. Call it several times a second.
+        Likewise for controllers' own messages, on an uplink that is thin and sets nothing aside for them.
+        `counts` are those bytes since the last call, by node. Call it several times a second.
         """
         now, campuses = self._clock.now, self._campuses() if counts else {}
         kept, self._counted_at = exp((self._counted_at - now) / AVERAGE_SECONDS), now
         crossed: Counter[Way] = Counter()
-        for follower, (asked, answered) in counts.items():
-            if (here := campuses.get(leader)) and (there := campuses.get(follower, here)) != here:
-                crossed.update({Way(there, False): asked, Way(here, True): asked})
-                crossed.update({Way(here, False): answered, Way(there, True): answered})
+        sites = {member.name: member.campus for member in self._members.of_role(Role.SITE)} if counts else {}
+        for node, (asked, answered) in counts.items():
+            if (here := campuses.get(leader)) and (
+                there := campuses.get(node) or sites.get(node, here)
+            ) != here:
+                for campus, out, back in ((there, asked, answered), (here, answered, asked)):
+                    if node in campuses or books_messages(self._members.plan(campus)):
+                        crossed.update({Way(campus, False): out, Way(campus, True): back})
         for way in crossed.keys() | self._forwarding.keys():
             each = self._forwarding.setdefault(way, _Forwarding())
             each.rate = each.rate * kept + crossed[way] / AVERAGE_SECONDS
