@@ -12,6 +12,7 @@ from tidepool.model.fleet import HostState, disk_to_start
 from tidepool.model.process_limits import ProcessLimits
 from tidepool.site.fleet import Host, left_of
 from tidepool.site.job import Job
+from tidepool.site.placement.holders import HolderPlacement
 from tidepool.site.reconcile import queue as slot_queue
 
 WAITERS = 2000
@@ -153,3 +154,16 @@ def test_the_load_of_a_long_queue_is_counted_seldom_and_soon(pool, monkeypatch):
     assert len(counts) == 1 and campus.next_wake < now + 0.25
     campus.drain(now + 0.25, 0.0)
     assert len(counts) == 2
+
+
+def test_a_vain_search_for_a_holder_with_a_slot_is_made_once_a_turn(pool, monkeypatch):
+    state = north(pool).state
+    (job,), placement = state.jobs.values(), HolderPlacement(state)
+    for host in state.fleet.hosts.values():
+        host.holder_of = dict.fromkeys(map(str, range(100, 116)))
+    looks = count_calls(monkeypatch, HolderPlacement, "_stands_by")
+    assert not any(placement.holder_with_slot(job, None, []) for _ in range(100))
+    assert len(looks) < 2 * 60
+    (free := north(pool).host("h59")).holder_of = {}
+    state.clock.now += 0.001
+    assert placement.holder_with_slot(job, None, []) is free

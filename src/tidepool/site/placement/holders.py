@@ -1,6 +1,7 @@
 """Chooses the hosts whose copies make a checkpoint count as saved."""
 
 from collections.abc import Callable, Iterator, Sequence
+from math import inf
 from operator import countOf
 from typing import TypeAlias
 
@@ -41,6 +42,8 @@ UNABLE_LOSS_SECONDS = 20.0  # a lab where the job cannot resume, besides the tim
 class HolderPlacement:
     def __init__(self, state: CampusState) -> None:
         self._state = state
+        self._standby: dict[Lab, list[Host]] = {}  # as they were found in this turn
+        self._standby_at = -inf
 
     def holder(
         self, job: Job, runner: Host | None, beside: Sequence[Host], better_than: Place = Place.NOWHERE
@@ -109,7 +112,11 @@ class HolderPlacement:
 
     def holder_with_slot(self, job: Job, runner: Host | None, beside: Sequence[Host]) -> Host | None:
         """One on this campus, on which the job could be restored at once."""
+        if self._standby_at != self._state.clock.now:
+            self._standby, self._standby_at = {}, self._state.clock.now
         taken = {host.lab for host in beside}
+        if not (labs := [lab for lab in self._state.fleet.home_labs if self._standby.get(lab, lab.free)]):
+            return None
         if not job.save.is_rescue:  # or that host is to run the job, and not to hold its saves
             taken.update(self._strained_labs(job), self._needlessly_alike(job, runner, beside))
 
@@ -117,8 +124,8 @@ class HolderPlacement:
             return self._could_restore(job, host, runner) and self._takes_unworn(job, runner, host)
 
         tiers = tiers_of_labs(self._state, job, runner, taken, Place.RUNNERS_POWER)
-        tiers = ([lab for lab in labs if lab.free] for labs in tiers)
-        return self._best_holder(job, runner, beside, tiers, will_do, implies_resume=True)
+        tiers = ([lab for lab in tier if lab in labs] for tier in tiers)
+        return self._best_holder(job, runner, beside, tiers, will_do, self._standby_in)
 
     def holder_sooner(self, job: Job, runner: Host | None, beside: Sequence[Host], than: Host) -> Host | None:
         """One on this campus, whose lab would have the whole copy before the queue for that host's ends."""
@@ -145,8 +152,7 @@ class HolderPlacement:
         beside: Sequence[Host],
         tiers: Iterator[list[Lab]],
         will_do: Callable[[Host], bool],
-        *,
-        implies_resume: bool = False,  # which is dear to ask of every host of a full campus
+        among: Callable[[Lab], list[Host]] | None = None,  # for a `will_do` that asks for a slot
     ) -> Host | None:
         def can_resume(host: Host) -> bool:
             return job.could_run_on(host) and will_do(host)
@@ -156,11 +162,7 @@ class HolderPlacement:
 
         state = self._state
         # Whole labs may lack its flavour or platform.
-        tests = (
-            (will_do if implies_resume else can_resume, will_do)
-            if job.spec.flavour or job.platform
-            else (will_do,)
-        )
+        tests = (can_resume, will_do) if (job.spec.flavour or job.platform) and not among else (will_do,)
         returned = [host for host in state.present.get(job.id, ()) if host.has_base(job.id)]
         for labs in tiers:
             for test in tests:
@@ -177,7 +179,8 @@ class HolderPlacement:
             for loss, (lab, test) in cheapest_first(choices, more_loss):
                 if best and loss >= best[0]:
                     break
-                if host := self._best_in(lab, job, runner, test):
+                hosts = among(lab) if among else lab.hosts
+                if hosts and (host := self._best_of(hosts, job, runner, test)):
                     # No disk is spared by putting both copies on one supply of power.
                     if self._is_worn(host) or (best and self._may_go_too(lab, beside)):
                         loss += state.tuning.failure_loss_seconds
@@ -239,12 +242,12 @@ class HolderPlacement:
             weight * (link.weight + weight) / self._state.tuning.link_fill + link.owed_bytes
         ) / link.budget
 
-    def _best_in(
-        self, lab: Lab, job: Job, runner: Host | None, will_do: Callable[[Host], bool]
+    def _best_of(
+        self, hosts: list[Host], job: Job, runner: Host | None, will_do: Callable[[Host], bool]
     ) -> Host | None:
         """A restore must fetch the copy, unless its holder has a slot that no other job takes first."""
-        state, tuning = self._state, self._state.tuning
-        fetch, most = fetch_seconds(state, job, lab.hosts[0]), state.fleet.writes.most_daily
+        state, tuning, lab = self._state, self._state.tuning, hosts[0].lab
+        fetch, most = fetch_seconds(state, job, hosts[0]), state.fleet.writes.most_daily
         wear, overuse = self._prices_of_writes(job)
 
         def loss(host: Host) -> float:
@@ -261,7 +264,7 @@ class HolderPlacement:
             slowed = throttled(state, job, host) + self._relayed(job, host, runner)
             return tuning.restore_chance * fetch * is_too_small + slowed
 
-        return best_drawn(state, lab.hosts, will_do, loss, more_loss)
+        return best_drawn(state, hosts, will_do, loss, more_loss)
 
     def _relayed(self, job: Job, host: Host, *peers: Host | None) -> float:
         relays = (self._state.reach.way(peer, host, job.spec.campuses).relay for peer in peers if peer)
@@ -295,11 +298,18 @@ class HolderPlacement:
             or lab.link.inward.backlog_seconds > tuning.bearable_save_seconds
         ]
 
-    def _could_restore(self, job: Job, host: Host, runner: Host | None) -> bool:
+    def _standby_in(self, lab: Lab) -> list[Host]:
+        if lab not in self._standby:
+            self._standby[lab] = list(filter(self._stands_by, lab.free))
+        return self._standby[lab]
+
+    def _stands_by(self, host: Host) -> bool:
         """The last free hosts of a busy lab would otherwise get so many copies that no job fitted there."""
+        return len(host.holder_of) < self._state.tuning.jobs_a_free_slot * host.unbooked.slots
+
+    def _could_restore(self, job: Job, host: Host, runner: Host | None) -> bool:
         return (
-            host in host.lab.free
-            and len(host.holder_of) < self._state.tuning.jobs_a_free_slot * host.unbooked.slots
+            self._stands_by(host)
             and job.has_slot_on(host)
             and disk_for(job, host, self._state) >= job.room_on(host).disk + job.size
             and _rivals(host, runner) < host.unbooked.slots
