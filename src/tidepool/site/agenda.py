@@ -1,4 +1,4 @@
-"""The order in which a campus that is behind looks at its jobs. See journal/where-the-time-goes.md.
+"""The order in which a campus looks at its jobs. See journal/where-the-time-goes.md.
 
 A job is filed once for each piece of news, so a turn costs the same however many are waiting.
 """
@@ -59,6 +59,13 @@ class Agenda:
     def __bool__(self) -> bool:
         return bool(self._still.places or self._others.places)
 
+    @property
+    def is_pressing(self) -> bool:
+        """Whether the next job stands still, holds a link or has used up its slack."""
+        if self._still.places or not self._others.places:
+            return bool(self._still.places)
+        return self._others.places[self._others.first()][1] <= self._state.clock.now
+
     def has_unplaced(self) -> bool:
         """Of the jobs that are filed here or are about to be."""
         unfiled = (job for job in self._state.dirty if not job.run.candidate)
@@ -103,6 +110,8 @@ class Agenda:
 
     def _stands_still(self, job: Job) -> bool:
         runner = self._state.runner_of(job)
+        if runner and not runner.run and self._state.detector.is_in_grace():
+            return False  # its runner has yet to find us
         if runner is None or runner.state is not HostState.READY or job.run.phase is RunPhase.RESCUING:
             return True
         instance = job.instance_on(runner)  # a host that is back may have it parked

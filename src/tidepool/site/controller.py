@@ -326,7 +326,6 @@ class ControllerCore:
         self._effects += [ToConnection(connection, Summons()) for connection in self._room.summon()]
         self._relay_shares.divide(self._campuses, now)
         for name, campus in () if behind else self._campuses.items():
-            campus.awaits_hellos = self._room.is_summoning
             mail = campus.drain(now, wall, turn())
             for host, order in mail.to_hosts:
                 session = self._sessions.get(host)
