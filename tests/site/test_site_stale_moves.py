@@ -8,9 +8,12 @@ from msgspec.structs import replace
 from drills.chaos.layout import MIB, grid
 from tests.chaos.scripted import LONG, Pool
 from tests.site.test_site_drains import drain
+from tests.site.test_site_futile_work import north
 from tests.site.test_site_moves_into_memory import ask_to_move
 from tidepool.model.fleet import CampusPlan, LabPlan
+from tidepool.model.site_messages import Claim
 from tidepool.policy.freshness import Freshness
+from tidepool.site.state import CampusState
 
 
 def steps_lost(pool, job):
@@ -82,3 +85,20 @@ def test_a_move_sends_its_whole_copy_ahead_and_leaves_from_a_later_save():
     assert steps_lost(pool, job) < 10
     assert pool.runner(job) not in holders
     pool.finish(job)
+
+
+@pytest.mark.parametrize("stall", ["pause", "queue"])
+def test_a_move_that_the_leader_reads_late_is_made_again(stall, monkeypatch):
+    def delay_first_claim(state, job, action):
+        change(state, job, action)
+        if isinstance(action, Claim) and not claims:
+            claims.append(state.to_broker.pop() if stall == "queue" else broker.process.pause())
+
+    pool, claims, change = Pool(grid("north", 5, 1)), [], CampusState.change
+    job, (broker,) = pool.saved_job(replace(LONG, safe_every=10)), pool.brokers.values()
+    monkeypatch.setattr(CampusState, "change", delay_first_claim)
+    drain(pool, pool.runner(job).node)
+    pool.until(lambda: claims)
+    pool.run(100)
+    north(pool).state.to_broker.extend(claims) if stall == "queue" else broker.process.resume()
+    assert steps_lost(pool, job) < 15

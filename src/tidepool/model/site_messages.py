@@ -68,6 +68,7 @@ class Claim(Message, frozen=True):
     behind: float = 0.0  # the seconds of its work that `origin` lacks
     draft: Proposal | None = None  # the latest capture of an instance on the job's line
     draft_age: float = 0.0
+    expires_at: float | None = None  # of a move, by the leader's wall clock, since the runner works on
 
     def trial(self, placement: Placement) -> Trial:
         outcome = self.outcome and Outcome(self.outcome.cause, detail=self.outcome.detail[:MOST_WHY])

@@ -12,6 +12,7 @@ from tidepool.model.host_messages import InstanceReport
 from tidepool.model.job import Checkpoint, JobState
 from tidepool.model.reasons import LEFT_SHARED_HOST, Reason
 from tidepool.model.site_messages import Claim, HandBack, Hold
+from tidepool.policy.freshness import RECENT_SECONDS
 from tidepool.site.copies.origins import Origin
 from tidepool.site.fleet import Host
 from tidepool.site.job import Job, RunPhase
@@ -249,7 +250,8 @@ class Restoring:
         why: str = "",
     ) -> None:
         """`why` is given if the old runner is healthy."""
-        ran = 0.0
+        ran, offset = 0.0, self._state.leader_offset
+        expires_at = self._state.clock.now + offset + RECENT_SECONDS if why and offset is not None else None
         if old and job.run.started_at is not None:
             clock = self._state.clock
             ran = max(0.0, (clock.now if why else clock.earliest_for(job.run.heard_at)) - job.run.started_at)
@@ -258,7 +260,9 @@ class Restoring:
         outcome = last.ending.outcome if last and last.ending else None
         if old and not why:
             why = job.run.left_for or (outcome and outcome.detail) or reasons.fate_of(old, job)
-        claim = Claim(host.name, ready.ticket, ready.origin, on_trial, ran, why, outcome)
+        claim = Claim(
+            host.name, ready.ticket, ready.origin, on_trial, ran, why, outcome, expires_at=expires_at
+        )
         if draft := job.run.from_draft:
             age, behind = self._state.clock.now - draft.at, ran - draft.proposal.ran_seconds
             if old and job.run.started_at is None:  # this controller has never heard it

@@ -334,6 +334,8 @@ class Changes:
                 return replace(line.with_trials(record, ()), version=version)
             if claim.origin == record.checkpoint:
                 return replace(self._adopt(record, claim.ticket), version=version)
+        if claim.expires_at is not None and self._clock.wall > claim.expires_at:
+            raise RefusedError("the move was read so late that it would repeat much work")
         draft = self._origin_of(record, claim)
         if host.offer and not host.offer.suits(spec):
             raise RefusedError(f"{host.name} does not suit the job")
