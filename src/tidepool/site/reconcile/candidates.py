@@ -157,10 +157,13 @@ class Candidates:
 
     def free_a_move_target_for(self, restore: Job) -> None:
         """A job that stands still goes before one that only wants to move."""
-        for job in self._with_targets:
+        state = self._state
+        for job in reversed(self._with_targets):  # the last to book has got least far
             target = job.run.move_target
             if target and target.local and restore.could_run_on(target):
                 self.give_up_move_target(job)
+                # Or it might book the slot again before that is offered.
+                job.run.stay_until = max(job.run.stay_until, state.clock.now + state.tuning.hand_back_seconds)
                 return
 
     def advance(
