@@ -63,3 +63,19 @@ def test_an_erased_one_waits_for_the_others_to_restart():
     keeper.stop_agent(Going.REBOOT)
     pool.until(lambda: keeper.agent is None, 300)
     assert any((job, draft) in (*each.in_memory, *each.disk.written) for each in others)
+
+
+def test_a_runner_that_shuts_down_in_a_slow_save_sends_its_last_capture_too():
+    pool = Pool(grid("north", 4, 1), imitates_snapshots=True)
+    pool.machines["north-d1"].lend(False)
+    pool.run(1)
+    job = pool.saved_job(HEAVY, checkpoint_every=100.0)
+    first, holders = pool.starts(job)[0], pool.holders(job)
+    state = pool.controllers["north-site"].core._campuses["north"].state
+    pool.barriers.rates[state.jobs[job].save.holders[1].name] = MIB / 64
+    pool.until(lambda: any(len(each.disk.written) > 1 for each in holders), 600)
+    pool.run(60)
+    assert record(pool, job).checkpoint.number == 1
+    first.machine.stop_agent()
+    pool.until(lambda: len(pool.starts(job)) == 2, 600)
+    assert pool.starts(job)[1].began_with == first.lines

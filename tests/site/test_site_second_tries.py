@@ -1,6 +1,7 @@
 """What went badly once is not taken to last for ever."""
 
 import dataclasses
+from math import inf
 
 import pytest
 from msgspec.structs import replace
@@ -12,6 +13,7 @@ from tests.site.test_site_drains import drain
 from tests.site.test_site_replicas import cancel
 from tests.site.test_site_turns import STORES
 from tidepool.model.fleet import CampusPlan, LabPlan
+from tidepool.model.job import Cause
 
 
 @pytest.mark.parametrize("cut", [0, 1])
@@ -121,3 +123,19 @@ def test_retries_do_not_wait_for_a_lab_that_is_away_and_the_verdict_does(away):
     drain(pool, "north-b", False) if away == "drained" else other.start()
     pool.until_state(job, "failed", 60)
     assert [each.machine for each in pool.starts(job)[3:]] == [other]
+
+
+def test_a_job_that_has_run_well_no_longer_keeps_long_away_from_where_it_failed():
+    pool = Pool(grid("north", 3, 1))
+    *others, broken = pool.machines.values()
+    broken.trouble, broken.has_been_broken = Cause.HOST_FAULT, True
+    for machine in others:
+        machine.lend(False)
+    job = pool.submit()
+    state = pool.controllers["north-site"].core._campuses["north"].state
+    pool.until(lambda: job in state.jobs and state.health.retry_at(state.jobs[job]) < inf, 60)
+    pool.until(lambda: max(state.health._jobs[job].until.values()) > state.clock.now + 200, 9000)
+    others[0].lend(True)
+    pool.until_state(job, "running")
+    pool.run(70)
+    assert not state.health.avoids(state.jobs[job], state.fleet.hosts[broken.node])

@@ -167,6 +167,11 @@ class Host:
         return self.leaves_since < inf
 
     @property
+    def goes_for_good(self) -> bool:
+        """Or comes back with an empty disk."""
+        return self.is_leaving and not self.back_in
+
+    @property
     def is_revoked(self) -> bool:
         return self.state is HostState.REVOKED
 

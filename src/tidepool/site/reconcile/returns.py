@@ -57,7 +57,7 @@ class Returns:
             return self._sees_off(job, runner, instance)
         if is_alive or (instance and instance.ending and instance.ending.output):
             return False  # it runs, or its own end has been handed in
-        goes_for_good = runner.is_leaving and not (runner.back_in or instance)
+        goes_for_good = runner.goes_for_good and not instance
         if (
             runner.in_touch
             and (goes_for_good or not runner.is_leaving)
@@ -77,7 +77,7 @@ class Returns:
         """Of a lost job's furthest work. If all of them are going for good, another host gets it first."""
         state = self._state
         keepers = state.sources(job, capture.proposal.checkpoint)
-        if not keepers or any(host.back_in or not host.is_leaving for host in keepers):
+        if not keepers or not all(host.goes_for_good for host in keepers):
             return
         is_sent = bool(job.run.candidate or self._keeper.to_holders(job))
         if not is_sent:

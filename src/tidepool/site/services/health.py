@@ -449,8 +449,11 @@ class Health:
         if (last := self.last_failure(job)) and last.kind is Kind.START:
             self.forget(job)
         elif known := self._jobs.get(job.id):
-            for place in known.counts:
-                known.until[place] = min(known.until.get(place, -inf), self._clock.now + MILD_BACKOFF_SECONDS)
+            self._ease_backoffs(known)
+
+    def _ease_backoffs(self, known: _JobHealth) -> None:
+        for place in known.counts:
+            known.until[place] = min(known.until.get(place, -inf), self._clock.now + MILD_BACKOFF_SECONDS)
 
     def forget(self, job: Job) -> None:
         self._jobs.pop(job.id, None)
@@ -640,6 +643,7 @@ class Health:
                 )
             self._convict_lab(host, failure.at)
         if known_job := self._jobs.get(job.id):
+            self._ease_backoffs(known_job)  # or it could await the word of a lab that it still avoids
             known_job.failures, known_job.counts, known_job.first_at = {}, {}, inf
             known_job.recent_exits = known_job.reprieved_epoch = 0
 
