@@ -31,6 +31,8 @@ def upgrade_hosts(world: World, random: Random, seconds: float) -> None:
 
     def upgrade(machine: Machine) -> None:
         def start() -> None:
+            if machine.agent:  # another fault has started the old one again
+                machine.kill()
             machine.desktop = replace(machine.desktop, is_old=False)
             machine.start()
 
