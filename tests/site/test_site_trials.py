@@ -107,3 +107,20 @@ def test_a_trial_that_has_ended_is_protected_by_a_draft_and_succeeds_once_it_is_
     pool.call(lambda core: core.members.apply_plans(THIN))
     pool.finish(job)
     assert pool.starts(job)[-1].lines == pool.starts(job)[1].lines
+
+
+def test_a_trial_is_not_dropped_on_an_old_report_of_a_runner_that_has_ended_meanwhile():
+    pool = Pool(imitates_snapshots=True)
+    job = pool.saved_job(checkpoint_every=600.0)
+    pool.run(500)
+    runner = pool.runner(job)
+    pool.cut([runner.node])
+    pool.until(lambda: len(pool.starts(job)) == 2)
+    runner.lend(False, may_save=False)
+    pool.run(20)
+    campus = pool.controllers["north-site"].core._campuses["north"]
+    campus.host_heard_again(campus.host(runner.node), campus.state.clock.now)  # by a beat that was held up
+    pool.run(0.3)
+    pool.heal()
+    pool.until(lambda: record(pool, job).epoch > 1)
+    assert record(pool, job).epoch == 2

@@ -26,6 +26,7 @@ from tidepool.site.reconcile.returns import parked_on
 from tidepool.site.state import CampusState
 
 LEAST_LEAD_SECONDS = 0.1
+BACKLOG_SECONDS = 1.0  # in which a host that is heard again catches up, since its first reports may be old
 
 
 class Trials:
@@ -38,17 +39,21 @@ class Trials:
         self._rescue = rescue
 
     def is_overtaken(self, job: Job, trial: Trial, host: Host, instance: InstanceReport | None) -> bool:
-        """If so, it is dropped."""
+        """If so, it is dropped, or is about to be."""
         below = placements_of(job.recorded)[:-1]
         if back := next((each for each in below if self._is_back(job, each)), None):
-            self._drop(job, host, f"{back.host} is back.")
+            self._give_way(job, host, back, f"{back.host} is back.")
         elif self._is_unsound(job, trial, instance):
             self._drop(job, host)
         elif ahead := next((each for each in below if self._has_left_more(job, each)), None):
-            self._drop(job, host, f"Later work from {ahead.host} has turned up.")
+            self._give_way(job, host, ahead, f"Later work from {ahead.host} has turned up.")
         else:
             return False
         return True
+
+    def _give_way(self, job: Job, host: Host, to: Placement, why: str) -> None:
+        if self._state.clock.reached(self._state.fleet.hosts[to.host].since + BACKLOG_SECONDS):
+            self._drop(job, host, why)
 
     def is_unheard(self, job: Job, host: Host) -> bool:
         state = self._state
