@@ -13,6 +13,7 @@ from tests.site.test_site_moves_into_memory import ask_to_move
 from tidepool.model.fleet import CampusPlan, LabPlan
 from tidepool.model.site_messages import Claim
 from tidepool.policy.freshness import Freshness
+from tidepool.site.job import Run
 from tidepool.site.state import CampusState
 
 
@@ -102,3 +103,20 @@ def test_a_move_that_the_leader_reads_late_is_made_again(stall, monkeypatch):
     pool.run(100)
     north(pool).state.to_broker.extend(claims) if stall == "queue" else broker.process.resume()
     assert steps_lost(pool, job) < 15
+
+
+def test_a_capture_that_seems_to_precede_its_order_is_not_taken_again(monkeypatch):
+    def date_early(run, proposal):
+        capture = capture_of(run, proposal)
+        if proposal.checkpoint.number == number + 1:
+            capture.took_place_by(run.set_out_at - 0.02)
+        return capture
+
+    pool, capture_of = Pool(grid("north", 4, 1), imitates_snapshots=True), Run.capture_of
+    job = pool.saved_job(checkpoint_every=600.0)
+    pool.run(100)
+    number = pool.status(job).saved_checkpoint
+    monkeypatch.setattr(Run, "capture_of", date_early)
+    drain(pool, pool.runner(job).node)
+    pool.until(lambda: len(pool.starts(job)) == 2)
+    assert pool.starts(job)[1].origin.number == number + 1

@@ -17,6 +17,7 @@ from tidepool.site.reconcile import reasons, requests
 from tidepool.site.reconcile.candidates import Candidates
 from tidepool.site.reconcile.departures import Departures
 from tidepool.site.reconcile.moves import (
+    DATING_SECONDS,
     Move,
     give_up_at,
     is_late_for_last_save,
@@ -255,7 +256,7 @@ class Running:
         state, run, saved = self._state, job.run, job.record.saved
         if move and job.save.safe_at >= move.saved_after and needs_newer_save(job, runner, state):
             self._candidates.await_newer_save(job)
-            move = move._replace(saved_after=state.clock.now)
+            move = move._replace(saved_after=state.clock.now - DATING_SECONDS)
             state.mark(job)
         run.move_after = move.saved_after if move else last_save_due(job, runner, state)
         if not move and is_late_for_last_save(job, runner, state) and self._saving.save_draft(job, runner):
