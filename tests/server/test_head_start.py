@@ -9,10 +9,12 @@ import pytest
 from tidepool.broker import vigil
 from tidepool.broker.head_start import HeadStart
 from tidepool.broker.ledger import checksum
+from tidepool.broker.ledger.interface import LedgerDamaged
 from tidepool.broker.tasks import until
 from tidepool.node import heap
 
 RECORDS = [("format", b"1"), ("job/1", b"old")]
+STORED = checksum.with_checksum(RECORDS)
 TERM = checksum.checked_id("term")
 
 
@@ -23,12 +25,23 @@ TERM = checksum.checked_id("term")
 async def test_an_early_core_is_used_once_and_only_for_its_own_records_and_term(records, term, builds):
     built, omens = [], asyncio.Queue()
     head_start = HeadStart(lambda *given: built.append(given) or given, None)
-    omens.put_nowait(("term", [(checksum.KEY, b"sum"), *RECORDS]))
+    omens.put_nowait(("term", STORED))
     ready = asyncio.create_task(head_start.keep_ready(omens.get))
     await until(lambda: built)
     assert (await head_start.core_for(records, term), len(built)) == ((records, term), builds)
     await head_start.core_for(records, term)
     assert len(built) == builds + 1
+    ready.cancel()
+
+
+async def test_records_that_differ_from_those_verified_early_are_verified_themselves():
+    built, omens = [], asyncio.Queue()
+    head_start = HeadStart(lambda *given: built.append(given), None)
+    omens.put_nowait(("term", STORED))
+    ready = asyncio.create_task(head_start.keep_ready(omens.get))
+    await until(lambda: built)
+    with pytest.raises(LedgerDamaged):
+        head_start.verify([STORED[0], ("job/1", b"rot"), STORED[2]])
     ready.cancel()
 
 
@@ -42,7 +55,7 @@ async def test_a_needless_core_is_freed_though_the_collector_comes_by(monkeypatc
     monkeypatch.setattr("tidepool.broker.head_start.KEPT_SECONDS", 0)
     monkeypatch.setattr(heap, "MANY_OBJECTS", 0)
     built, omens = [], asyncio.Queue()
-    omens.put_nowait(("term", RECORDS))
+    omens.put_nowait(("term", STORED))
     ready = asyncio.create_task(HeadStart(Core, None).keep_ready(omens.get))
     async with asyncio.timeout(30):
         await until(lambda: built and built[0]() is None)

@@ -1,6 +1,6 @@
 """A follower builds its core while it is still giving a silent leader time. See journal/failover-at-scale.md.
 
-That core is used only if the new term then reads, and checks, exactly the records that it was built from.
+That core is used only if the new term then reads exactly the records that it was built from.
 """
 
 import asyncio
@@ -8,6 +8,7 @@ import gc
 import logging
 import time
 from collections.abc import Awaitable, Callable
+from contextlib import suppress
 from typing import NamedTuple, NoReturn
 
 from tidepool.broker.core import BrokerCore
@@ -33,6 +34,12 @@ class HeadStart:
         self._build_core = build_core
         self._read = read
         self._early: _Early | None = None
+        self._verified: tuple[list[Record], checksum.Checksum] | None = None
+
+    def verify(self, records: list[Record]) -> checksum.Checksum:
+        """As `checksum.verify`. Comparing the bytes is quicker than hashing them again."""
+        verified, self._verified = self._verified, None
+        return verified[1] if verified and verified[0] == records else checksum.verify(records)
 
     async def core_for(self, records: list[Record], term: str) -> BrokerCore:
         early, self._early = self._early, None
@@ -56,21 +63,20 @@ class HeadStart:
                 seconds = time.monotonic() - began
                 await asyncio.sleep(KEPT_SECONDS)
             finally:
-                was_needless, self._early = self._early is not None, None
+                was_needless = self._early is not None
+                self._early = self._verified = None
             if was_needless:
                 gc.collect()
         return seconds
 
     async def _begin(self, term: str, stored: list[Record]) -> None:
         def build() -> BrokerCore | None:
-            try:
+            with suppress(Exception):
                 return self._build_core(records, term)
-            except Exception:  # nothing has checked these records. The term will, and say what is wrong.
-                return None
+            return None
 
-        try:
+        with suppress(Exception):  # the term will meet whatever is wrong too, and deal with it
+            self._verified = stored, await asyncio.to_thread(checksum.verify, stored)
             records = await whole([each for each in stored if each[0] != checksum.KEY], self._read)
-        except Exception:
-            return
-        self._early = early = _Early(term, records, asyncio.ensure_future(asyncio.to_thread(build)))
-        await asyncio.wait([early.core])
+            self._early = early = _Early(term, records, asyncio.ensure_future(asyncio.to_thread(build)))
+            await asyncio.wait([early.core])

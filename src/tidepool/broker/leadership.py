@@ -216,7 +216,7 @@ class Leadership:
         while True:
             try:
                 await first_of(ledger.vacancy(), until(self._notes.wants_recovery))
-                term = ColdTerm(CheckedTerm(await ledger.take()), self._store)
+                term = ColdTerm(CheckedTerm(await ledger.take(), self.head_start.verify), self._store)
                 await first_of(term.hold(), self._lead(term, prepare, on_durable))
             except TermLost as why:
                 log.warning("Not leading: %s", why)

@@ -6,7 +6,7 @@ by their ids, and after one of those the ledger is taken as it is found.
 """
 
 import asyncio
-from collections.abc import AsyncIterator, Iterable, Sequence
+from collections.abc import AsyncIterator, Callable, Iterable, Sequence
 from typing import NoReturn
 
 import msgspec
@@ -72,7 +72,8 @@ def checked_id(term: str) -> str:
 class CheckedTerm:
     """Verifies what it reads, and keeps the checksum up. Read through it before writing through it."""
 
-    def __init__(self, term: Term) -> None:
+    def __init__(self, term: Term, verify: Callable[[list[Record]], Checksum] = verify) -> None:
+        self._verify = verify
         self.id = checked_id(term.id)
         self.gather_seconds = term.gather_seconds
         self._term = term
@@ -80,7 +81,7 @@ class CheckedTerm:
 
     async def pages(self) -> AsyncIterator[list[Record]]:
         records = await read_all(self._term)
-        self._checksum = await asyncio.to_thread(verify, records)
+        self._checksum = await asyncio.to_thread(self._verify, records)
         yield [record for record in records if record[0] != KEY]
 
     async def write(self, writes: Writes) -> None:
