@@ -281,3 +281,12 @@ def test_first_saves_that_come_to_nothing_let_the_next_through(fault):
         cancel(pool, job) if fault == "cancel" else pool.runner(job).kill()
     pool.until(lambda: not all(state.jobs[job].save.is_at_gate for job in waiting), 5)
     pool.until(lambda: all(pool.status(job).saved_checkpoint for job in waiting), 200)
+
+
+def test_a_large_first_save_is_not_kept_waiting_for_minutes_by_later_small_ones():
+    """With the links to itself it takes a minute."""
+    thin = tuple(LabPlan(f"north-{lab}", link=4 * MIB) for lab in "abc")
+    pool = Pool(grid("north", 3, 6), (CampusPlan("north", labs=thin),))
+    pool.submit(replace(LONG, size=2 * MIB, delta_size=2 * MIB), array=15, checkpoint_every=0.5)
+    pool.run(20)
+    pool.saved_job(replace(LONG, size=96 * MIB), 120, checkpoint_every=5.0)

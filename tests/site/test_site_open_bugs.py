@@ -13,7 +13,7 @@ from tests.chaos.scripted import LONG, Pool
 from tests.site.test_site_health import endings as endings
 from tests.site.test_site_platforms import OTHER, labs, saved_in
 from tidepool.host.core.events import Lending
-from tidepool.model.fleet import CampusPlan, LabPlan
+from tidepool.model.fleet import CampusPlan
 from tidepool.model.host_messages import TransferFault
 from tidepool.model.job import Cause, Outcome
 from tidepool.model.views import Member, Role, SubmitRequest, UserRequest
@@ -145,16 +145,6 @@ def test_a_ledger_that_has_lost_only_an_enrolment_halts_or_lets_that_host_in():
     pool.machines[late.name] = machine = Machine(pool, late, late.name)
     machine.start()
     pool.until(lambda: (pool.leader and pool.leader.halted) or machine.agent.link.is_connected)
-
-
-@open_bug("bug 6407: a large copy's place in a link's queue does not improve with its wait")
-def test_a_large_first_save_is_not_kept_waiting_for_minutes_by_later_small_ones():
-    """With the links to itself it takes a minute."""
-    thin = tuple(LabPlan(f"north-{lab}", link=4 * MIB) for lab in "abc")
-    pool = Pool(grid("north", 3, 6), (CampusPlan("north", labs=thin),))
-    pool.submit(replace(LONG, size=2 * MIB, delta_size=2 * MIB), array=15, checkpoint_every=0.5)
-    pool.run(20)
-    pool.saved_job(replace(LONG, size=96 * MIB), 120, checkpoint_every=5.0)
 
 
 @pytest.mark.parametrize("silent_seconds", [0, 20])

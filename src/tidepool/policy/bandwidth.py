@@ -40,6 +40,8 @@ class Priority(IntEnum):
 MOST_PREEMPTIONS = 3  # by one flow in a few seconds, since floors and relays could take in a circle for ever
 ALL_FLOORS_SHARE = 0.5  # of a link, at most, while a job stands still for it
 OUTGROWN = 1.25  # times the budget by which a fixed rate was given
+TICK_SECONDS = 2.0
+MOST_RISEN = 2  # bands, which leaves a first save behind a restore of its size
 PATIENT_TICKS = 2  # for which a quick transfer may keep its rate, or be first in a queue and take no other's
 
 OVERDUE: Band = (-1 << 9, 0)
@@ -59,6 +61,7 @@ class Flow:
     __slots__ = (
         "bypasses_vault",
         "ceiling",
+        "held_back",
         "is_fixed",
         "is_half_done",
         "is_outdated",
@@ -74,6 +77,7 @@ class Flow:
         "priority",
         "rank",
         "rate",
+        "risen",
         "route",
         "since",
         "size",
@@ -108,6 +112,7 @@ class Flow:
         self.is_small = True  # its size is trusted, so it is not given more than it could use
         self.is_spent = False  # see `LinkScheduler.set_spent`
         self.is_suspended = False  # or closed
+        self.held_back, self.risen = 0.0, 0  # seconds, and bands; see `LinkScheduler._age`
         self.overtaken = 0  # by the bytes of those that have started while it was first of its band
         self.rate = 0  # 0 until it starts
         self.told = 0
@@ -183,6 +188,7 @@ class LinkScheduler:
             level = int(log(max(size, tuning.least_band_bytes) / self._weights[priority], tuning.band_ratio))
         turn = flow.since
         if priority is Priority.FIRST_SAVE:
+            level -= flow.risen
             turn += tuning.shortest_first_seconds * log(max(size, 1), tuning.band_ratio)
             turn = -inf if flow.is_half_done else turn
         band = OVERDUE if self._is_overdue(flow) else (level, int(priority))
@@ -269,19 +275,28 @@ class LinkScheduler:
         return not (self._eased or self._unexamined or self._changed)
 
     def tick(self) -> None:
-        """Call every two seconds or so. No transfer needs a timer of its own."""
+        """Call about every TICK_SECONDS. No transfer needs a timer of its own."""
         self._ticks += 1
         for flow in [flow for flow, until in self._keeping.items() if until <= self._ticks]:
             del self._keeping[flow]
             self._examine(flow)
         for link in self._queues.links():
-            for first in self._queues.firsts(link):
+            for first in list(self._queues.firsts(link)):
                 first.waited += 1
+                self._age(first, link)
                 self._examine(first)
         for flow, preemptions in self._preemptions.items():  # another campus's answer can begin a new round
             if preemptions >= MOST_PREEMPTIONS:
                 self._examine(flow)
         self._preemptions.clear()
+
+    def _age(self, flow: Flow, link: Link) -> None:
+        """A long first save rises a band each time that it has been held back for half of its own time."""
+        if flow.priority is Priority.FIRST_SAVE and not flow.is_quick and flow.rate < link.budget / 2:
+            flow.held_back += TICK_SECONDS
+            if flow.risen < MOST_RISEN and flow.held_back > (flow.risen + 1) * flow.size / link.budget / 2:
+                flow.risen += 1
+                self.rerank(flow, flow.priority, flow.size)
 
     def _examine(self, flow: Flow) -> None:
         heapq.heappush(self._unexamined, (flow.rank, next(self._numbers), flow))
