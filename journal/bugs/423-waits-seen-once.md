@@ -36,3 +36,5 @@ The expected failure for the way in is in `tests/site/test_site_open_bugs.py`.
 Built, run and dropped: each controller told the leader the rate of its results, and the leader reserved that on the way in to every other broker's campus. The expected failure passed.
 But such a reservation goes ahead of all else, and the far controller cannot see whether it is used. Beside one slow upload, a simulated restore of 50 MiB across that uplink took 348 s in place of 37.
 A booking with a rank there needs a new message between controllers, which was not built.
+
+[Queued bookings](../one-rate.md) do not help as they are. They name a host on the far campus and end with its transfer, and a copy between vaults has neither.

@@ -100,3 +100,13 @@ A new job can still overtake one whose files would not fit at all. Only an idle 
 The expected failure is now scripted, in `tests/site/test_site_open_bugs.py`: small saves that come later keep a large first one waiting, since bands do not age.
 
 42001211, with `--crowd --networks`, failed the duty to save on 59dd88ce. A copy of 100 MB was crossing an uplink of 1.9 MB/s on its band's floor, behind restores, and was not there after 130 s. It passes again only as its course has changed.
+
+## Ageing
+
+**A long first save now rises a band** each time that it has been first of its band, with under half of a link, for half of the time that it needs alone. It rises by two at most, which leaves it behind a restore of its size.
+The scripted case then took 106 s, where it needs 53 alone, and is the last test of `tests/site/test_site_links.py`. The cost is that smaller saves wait for such a one.
+
+42001211 failed once more, on a commit that was never kept, and ageing would not have saved it. A running job was sent three times to a far host that had room for its copy but not for its files too.
+Each try took the uplink for 40 to 50 s at a restore's rank. It passes again only as its course has changed.
+
+**No test.** What is left needs more of a link than there is, or has no seed that still shows it.
