@@ -103,10 +103,11 @@ The expected failure is now scripted, in `tests/site/test_site_open_bugs.py`: sm
 
 ## Ageing
 
-**A long first save now rises a band** each time that it has been first of its band, with under half of a link, for half of the time that it needs alone. It rises by two at most, which leaves it behind a restore of its size.
-The scripted case then took 106 s, where it needs 53 alone, and is the last test of `tests/site/test_site_links.py`. The cost is that smaller saves wait for such a one.
+**A long first save now rises a band** each time that it has been first of its band, while smaller saves had most of the link, for half of the time that it needs alone. It rises by two at most, which leaves it behind a restore of its size.
+The scripted case now passes, and is the last test of `tests/site/test_site_links.py`. The cost is that smaller saves wait for such a one.
+At first any wait counted. In a crowd of equal first saves, those at a trickle then rose and took from the rest, and 7 of 30 were saved after 75 s in place of 9.
 
 42001211 failed once more, on a commit that was never kept, and ageing would not have saved it. A running job was sent three times to a far host that had room for its copy but not for its files too.
-Each try took the uplink for 40 to 50 s at a restore's rank. It passes again only as its course has changed.
+Each try took the uplink for 40 to 50 s at a restore's rank. At 0eee54a3 it failed for another job, which was not saved while its move's copy took 130 s behind smaller restores.
 
 **No test.** What is left needs more of a link than there is, or has no seed that still shows it.

@@ -291,8 +291,11 @@ class LinkScheduler:
         self._preemptions.clear()
 
     def _age(self, flow: Flow, link: Link) -> None:
-        """A long first save rises a band each time that it has been held back for half of its own time."""
-        if flow.priority is Priority.FIRST_SAVE and not flow.is_quick and flow.rate < link.budget / 2:
+        """A long first save rises a band each time that smaller saves have held it back for half its time."""
+        if flow.priority is not Priority.FIRST_SAVE or flow.is_quick:
+            return
+        ahead = (x for x in self.moving(link) if x.rank[0] < flow.rank[0] and not x.risen)
+        if sum(x.rate for x in ahead if x.priority >= Priority.FIRST_SAVE) > link.budget / 2:
             flow.held_back += TICK_SECONDS
             if flow.risen < MOST_RISEN and flow.held_back > (flow.risen + 1) * flow.size / link.budget / 2:
                 flow.risen += 1
