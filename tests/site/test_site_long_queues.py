@@ -8,11 +8,13 @@ from msgspec.structs import replace
 from drills.chaos.layout import MIB, Desktop, grid
 from tests.chaos.scripted import Pool
 from tests.site.test_site_futile_work import north
+from tests.site.test_site_turns import STORES
 from tidepool.model.fleet import HostState, disk_to_start
 from tidepool.model.process_limits import ProcessLimits
 from tidepool.site.fleet import Host, left_of
 from tidepool.site.job import Job
 from tidepool.site.placement.holders import HolderPlacement
+from tidepool.site.placement.runners import RunnerPlacement
 from tidepool.site.reconcile import queue as slot_queue
 
 WAITERS = 2000
@@ -167,3 +169,17 @@ def test_a_vain_search_for_a_holder_with_a_slot_is_made_once_a_turn(pool, monkey
     (free := north(pool).host("h59")).holder_of = {}
     state.clock.now += 0.001
     assert placement.holder_with_slot(job, None, []) is free
+
+
+def test_a_host_where_a_job_has_failed_does_not_win_its_lab_by_having_more_cores_free(monkeypatch):
+    pool = Pool((Desktop("wide", "north", "lab0", 8), Desktop("narrow", "north", "lab0", 8), *STORES))
+    state = north(pool).state
+    job = state.jobs[pool.saved_job()]
+    wide, narrow = map(north(pool).host, ("wide", "narrow"))
+    for host, cores in (wide, 7), (narrow, 1):
+        host.room = replace(host.room, free=replace(host.room.free, cores=cores))
+        state.host_changed(host)
+    placement = RunnerPlacement(state, lambda *_: True)
+    assert placement.runner(job, [], 0.0, lambda host: False) is wide
+    monkeypatch.setattr(state.health, "failed_on", lambda job: [wide])
+    assert placement.runner(job, [], 0.0, lambda host: False) is narrow
