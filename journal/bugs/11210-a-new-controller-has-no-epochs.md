@@ -8,4 +8,6 @@ State: open. It costs time, and no answer.
 
 **Tried.** Naming each job's holders again, 20 jobs a second, gets the epochs, and passed the test. It was not kept: a failover would then write every job's record, and make every holder's version of it stale, which a new controller is tested not to do. Lending in `Assign`, with one write for the campus, would avoid both.
 
+**Thought through, and not built.** One block for a whole campus cannot be lent, since each job's epochs must rise from its own last one. Giving each appointment a residue of all later epochs needs no write. But two appointments then share a residue sooner or later, and a leader of 0.6.0 would use them all, against rule 7.
+
 **Test.** An expected failure in `tests/site/test_site_known_limits.py`.

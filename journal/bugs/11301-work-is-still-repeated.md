@@ -26,7 +26,7 @@ The account now judges that instance when the pool ends it, and objects if a tri
 In seed 2133 one holder has a save in progress, when the runner loses power and the controller is replaced. The holder has the pages, but only those two had the proposal, with its output and receipts. The job goes back one save.
 In seed 157007030 a host parks its job and reboots while its controller is paused. The next controller never hears that it is to come back, and starts a trial from the save.
 
-Naming each such capture as a draft would cost a write for each save. Sending the proposal with each copy would cost none, but changes the peers' protocol and the copy store. Neither was built.
+Naming each such capture as a draft would cost a write for each save. Sending the proposal with each copy would cost none, but it would have to be sealed, or a holder could forge a checkpoint. Neither was built.
 
 ## Open: a parked capture outlives the peer's draft
 

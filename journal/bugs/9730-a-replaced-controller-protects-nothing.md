@@ -17,3 +17,21 @@ Its strict expected failure is in `tests/site/test_site_alone.py`. The drill now
 
 **Looked at again** with [rule 17](../furthest-work.md), and still not built. Epochs are no obstacle: the ledger never reuses a block that it has lent, even to an earlier controller. Records are. Any write under the later controller makes the earlier one's orders stale for that job,
 hosts' records are not signed, and hosts would have to obey an older generation, against rule 9. What was mended is the end of such a cut: a runner's parked capture is taken up though the numbers before it were never answered, and no epoch is closed while the campus's hosts are still calling.
+
+## Going back to the older controller, tried
+
+[The patch](../../experiments/older_controller.patch) builds the first option in the cores and the simulated link. A host that has had no controller for ten seconds accepts an older one that is alone, and shows it the records of the jobs that it runs.
+The controller believes such a record only from the job's own runner, and goes on with its own lent epochs.
+
+| Scripted: the runner loses power a minute into the cut | With the patch |
+|---|---|
+| The job was saved under the later controller, as in the test | Restored, and 1 s repeated |
+| It had changed hosts under the later controller | Not restored |
+| It was submitted under the later controller | Not restored |
+| The older controller has restarted | Not restored |
+
+No promise broke in 300 seeds with `--cut-offs`, but hosts went back in only 12 of them.
+
+**Wrong guess.** The first version never took effect. The later controller's `Welcome` lists only the controllers that have a broker, so hosts had forgotten the older one's address.
+
+It was not kept. It mends one case of four, and gives up rule 9's refusal of older generations for that. The other three need a controller that can rebuild a campus from its hosts: signed records and specs, and epochs that no ledger has lent it ([11210](11210-a-new-controller-has-no-epochs.md)).
