@@ -1,10 +1,14 @@
 from types import SimpleNamespace
 
+import pytest
 from msgspec.structs import replace
 
 from drills.chaos.layout import grid
 from tests.chaos.scripted import LONG, Pool
+from tidepool.policy.tuning import Tuning
 from tidepool.site import agenda
+from tidepool.site.clock import Clock
+from tidepool.site.services.detector import FailureDetector
 
 MIB = 1 << 20
 
@@ -43,7 +47,8 @@ def test_a_busy_controller_looks_first_at_jobs_that_stand_still_and_now_and_then
     assert not waiting
 
 
-def test_after_a_failover_the_oldest_capture_goes_first_even_if_a_later_one_has_set_out():
+@pytest.mark.parametrize("grace_until", [6, 4])
+def test_after_a_failover_the_oldest_capture_goes_first_even_if_a_later_one_has_set_out(grace_until):
     class Job:
         def __init__(self, captured_at):
             self.at, self.record = captured_at, SimpleNamespace(saved=True)
@@ -60,8 +65,9 @@ def test_after_a_failover_the_oldest_capture_goes_first_even_if_a_later_one_has_
         def _holds_links(self, job):
             return job.at == 3
 
-    detector = SimpleNamespace(is_in_grace=lambda: True)
-    waiting = Agenda(SimpleNamespace(clock=SimpleNamespace(now=5), detector=detector, runner_of=id), None)
+    detector = FailureDetector(clock := Clock(0.0), None, Tuning())
+    detector._grace_until, clock.now = grace_until, 5
+    waiting = Agenda(SimpleNamespace(clock=clock, detector=detector, runner_of=id), None)
     for captured_at in (None, 3, 2, 1):
         waiting.file(Job(captured_at))
     assert [waiting.pop().at for _ in range(4)] == [1, 2, 3, None]

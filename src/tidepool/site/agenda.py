@@ -120,7 +120,9 @@ class Agenda:
     def _slack(self, job: Job) -> float:
         """Saves that have set out are finished before more are begun. After a failover, oldest first."""
         state = self._state
-        if job.record.saved and state.detector.is_in_grace() and (runner := state.runner_of(job)):
+        # The end of the grace period has every job looked at again, with as much slack as a capture.
+        is_held_up = job.record.saved and state.detector.was_in_grace_within(LONGEST_SLACK_SECONDS)
+        if is_held_up and (runner := state.runner_of(job)):
             instance = job.instance_on(runner)
             if instance and instance.proposal:
                 return min(0.0, job.run.capture_of(instance.proposal).at - state.clock.now)

@@ -130,6 +130,10 @@ class FailureDetector:
     def is_in_grace(self) -> bool:
         return not self._clock.reached(self._grace_until)
 
+    def was_in_grace_within(self, seconds: float) -> bool:
+        """It sets no timer."""
+        return self._clock.now < self._grace_until + seconds
+
     def may_have_twin(self, host: Host) -> bool:
         """A clone that calls first looks like its host after a restart, until that has had time to call."""
         return self.is_in_grace() and not self._clock.reached(host.since + 2 * self._tuning.grace_seconds)
