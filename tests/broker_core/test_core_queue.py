@@ -6,7 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from tests.broker_core.harness import OFFER, Pool, refused
-from tidepool.broker.core.placement.dispatch import MOST_UNSEEN, ROOMY, STALLED_SECONDS
+from tidepool.broker.core.placement.dispatch import MOST_UNSEEN, PATIENCE_SECONDS, ROOMY
 from tidepool.model import site_messages as site
 from tidepool.model.errors import Code
 from tidepool.model.fleet import HostState, Offer
@@ -263,14 +263,20 @@ def test_a_quick_campus_is_not_filled_while_a_slow_one_places_its_jobs(jobs, wai
         pool.report(campus, *(f"{campus}-{lab}{n}" for lab in "abc" for n in "12"), offer=offer)
         pool.open(campus, 600)
     pool.submit(array=jobs)
-    for _ in range(10):
-        for campus, news in pool.take_mail(site.JobNews):
-            if campus == "south" and news.dispatched:
-                assert not pool.claim(news.record.id, "south-a1")
-        pool.say("south", site.Load(600 - pool.seen["south"], pool.seen["south"], 0, {}))
+
+    def taken_by_south():
+        for _ in range(10):
+            for campus, news in pool.take_mail(site.JobNews):
+                if campus == "south" and news.dispatched:
+                    assert not pool.claim(news.record.id, "south-a1")
+            pool.say("south", site.Load(600 - pool.seen["south"], pool.seen["south"], 0, {}))
+        return pool.seen["south"]
+
+    assert taken_by_south() < 200 if waits else taken_by_south() == 600
     assert pool.seen["north"] == MOST_UNSEEN
-    assert pool.seen["south"] == (ROOMY * 600 if waits else 600)
-    pool.wait(STALLED_SECONDS - 1)
-    assert pool.seen["south"] == (ROOMY * 600 if waits else 600)
+    pool.wait(PATIENCE_SECONDS - 1)
+    pool.say("north", site.Load(599, 1, 0, {}))
     pool.wait(1)
-    assert pool.seen["south"] == 600
+    assert taken_by_south() == (ROOMY * 600 if waits else 600)
+    pool.wait(PATIENCE_SECONDS)
+    assert taken_by_south() == 600

@@ -29,8 +29,9 @@ MOST_RESERVING = 8  # users in a round, since each has every host compared
 MOST_UNSEEN = 100  # a controller places all that it is sent in one turn, and is silent meanwhile
 SIBLINGS_PULL = 0.04  # of a campus's slots: an array's inputs then cross fewer uplinks
 WORTH_A_WAIT = 0.1  # of its slots: a campus that is so much emptier is waited for, while it places jobs
-ROOMY = 0.85  # a campus that is less full than this has room for its restores, and waits for no other
-STALLED_SECONDS = 5.0  # nor does any wait for one that has taken up none of its jobs for so long
+# Once it has been behind for so long, only by campuses that would be left no room for their restores.
+# And by none, once it has taken up no job for as long.
+PATIENCE_SECONDS, ROOMY = 5.0, 0.9
 LAST_RESORT = 3.0  # beyond any other pressure: a campus that cannot save its jobs well gets what fits nowhere
 EASY_LINK_USE = 0.7  # of a budget. Use beyond it counts against a campus as its busy slots do.
 MOST_LAB_STRAIN = 0.04  # saves fill lab links by design, so more would only unbalance the campuses
@@ -53,6 +54,7 @@ class Intake:
     dispatched: int = 0  # since its `Assign`
     unseen: deque[Place] = field(default_factory=deque)  # dispatched, and not yet counted in `load`
     moved_at: float = 0.0  # when the first of those was sent, or some were last counted
+    behind_since: float = inf  # every round since has ended with as many of those as it may have
     fed: deque[int] = field(default_factory=lambda: deque(maxlen=64))  # submissions whose inputs it has
     misfits: list[Demand] = field(default_factory=list)  # of the jobs in `load.misfits`
     backoffs: dict[Demand, float] = field(default_factory=dict)  # handed back; until when
@@ -139,7 +141,7 @@ class Dispatcher:
             self._begin_period(keep_ripened=True)
             self.wake()
         for intake in self.intakes.values():
-            if len(intake.unseen) >= MOST_UNSEEN and now >= intake.moved_at + STALLED_SECONDS:
+            if now >= intake.behind_since + PATIENCE_SECONDS:
                 self.wake()
             for demand in [demand for demand, until in intake.backoffs.items() if until <= now]:
                 del intake.backoffs[demand]
@@ -149,6 +151,12 @@ class Dispatcher:
         if not (self._worth_a_round or self._jobs.queue_grew):
             return
         self._worth_a_round = self._jobs.queue_grew = False
+        self._round()
+        for each in self.intakes.values():
+            is_behind = len(each.unseen) >= MOST_UNSEEN
+            each.behind_since = min(each.behind_since, self._clock.now) if is_behind else inf
+
+    def _round(self) -> None:
         room = sum(map(self._allowance, self.intakes.values()))
         room -= sum(intake.load.slots_wanted for intake in self.intakes.values())
         if room <= 0 or not self._queue.users_waiting:
@@ -275,28 +283,29 @@ class Dispatcher:
             )
 
         campuses = sorted(self._open_to(demand), key=cost)
-        if demand.home is None and (emptiest := self._catching_up(demand, places)) < inf:
-            campuses = [each for each in campuses if cost(each)[1] < max(ROOMY, emptiest + WORTH_A_WAIT)]
+        if demand.home is None and (ceiling := self._ceiling(demand, places)) < inf:
+            campuses = [each for each in campuses if cost(each)[1] < ceiling]
         fitting = (places.find(campus, demand) for campus in campuses)
         cramped = (
             places.short_of_disk.get((c, demand)) for c in campuses if self._would_clear_disk(c, demand)
         )
         return next(filter(None, chain(fitting, cramped)), None)
 
-    def _catching_up(self, demand: Demand, places: "_Places") -> float:
-        """The least pressure of the campuses that could take it, once they have placed their last jobs.
+    def _ceiling(self, demand: Demand, places: "_Places") -> float:
+        """The pressure beyond which a campus leaves the job to one that is still placing its last ones.
 
         Or quick controllers' campuses would fill up, and their restores would all have to cross uplinks.
         """
         behind = [(campus, each) for campus, each in self.intakes.items() if len(each.unseen) >= MOST_UNSEEN]
         if not behind or self._jobs.counts[JobState.QUEUED] >= sum(e.openings for e in self.intakes.values()):
             return inf
+        since = self._clock.now - PATIENCE_SECONDS
         return min(
             (
-                self._pressure(campus, intake)
+                max(self._pressure(campus, intake) + WORTH_A_WAIT, ROOMY * (intake.behind_since <= since))
                 for campus, intake in behind
                 if intake.openings
-                and self._clock.now < intake.moved_at + STALLED_SECONDS
+                and intake.moved_at > since
                 and demand not in intake.backoffs
                 and allows(demand.campuses, campus)
                 and places.find(campus, demand)
