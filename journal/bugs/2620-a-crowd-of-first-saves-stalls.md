@@ -8,7 +8,7 @@ State: fixed.
 
 **Cause.** The controller looked at its jobs in turn, so each step of a save waited for a step of every other. Thousands of copies then queued for links, and the queues themselves took the time.
 
-**Fix.** A controller that is behind puts off first saves that have not begun, and the timers of undisturbed jobs (`site/backlog.py`). See [the figures](../leader-at-scale.md).
+**Fix.** A controller that is behind puts off first saves that have not begun, and the timers of undisturbed jobs. See [the figures](../leader-at-scale.md). [Gates and the agenda](../waiting-is-free.md) have since taken that backlog's place.
 
 **Test.** `test_a_controller_that_is_behind_finishes_some_saves_before_it_begins_all` in `tests/site/test_site_crowds.py`.
 
