@@ -14,6 +14,7 @@ from drills.record import Json
 
 BROKER_TLS_NAME = "broker.tidepool.invalid"
 _LEADER_HEADER = "Tidepool-Leader"
+_POSITION_HEADER = "Tidepool-Position"
 _PATIENCE_SECONDS = 2.0
 _MOST_PATIENCE_SECONDS = 30.0
 _RETRY_SECONDS = 0.1
@@ -22,6 +23,10 @@ _KEEP_ALIVE_SECONDS = 300.0
 
 class DrillError(Exception):
     """The pool refused something that the drill cannot do without."""
+
+
+class _AskAgain(Exception):
+    """A leader has answered, and wants the request on a later connection. The next broker may be dead."""
 
 
 def new_session() -> aiohttp.ClientSession:
@@ -69,7 +74,11 @@ class Api:
         patience, poll = _PATIENCE_SECONDS, int(query.get("wait", 0))
         while True:
             index, began = self._favourite, time.monotonic()
-            answer = await self._attempt(self._brokers[index], method, path, query, body, patience + poll)
+            try:
+                answer = await self._attempt(self._brokers[index], method, path, query, body, patience + poll)
+            except _AskAgain:
+                await asyncio.sleep(_RETRY_SECONDS)
+                continue
             if answer is not None:
                 return answer
             if time.monotonic() - began >= patience:
@@ -98,6 +107,8 @@ class Api:
                     self._favourite = self._brokers.index(leader)
                 if response.ok:
                     return msgspec.json.decode(await response.read(), type=Json)
+                if response.status == 503 and _POSITION_HEADER in response.headers:
+                    raise _AskAgain
                 if response.status not in (429, 503):
                     raise DrillError(f"{method} {path} got {response.status}: {await response.text()}")
         return None
