@@ -84,7 +84,9 @@ class WorkAccount:
             self._runs[run.job].remove(run)
             if run.doubled_by and run.doubled_by.is_executing:
                 self._account_for_loss_to(run.doubled_by, run)
-            if not self._is_captured(run):
+            others = self._runs[run.job]
+            is_outrun = any(each.is_executing and len(each.lines) >= len(run.lines) for each in others)
+            if not (is_outrun or self._is_captured(run)):
                 self._discard(Work(run, run.machine, run.lines))
 
     def deleting(self, machine: Hardware, key: Key) -> None:
