@@ -10,4 +10,4 @@ State: fixed. It cost time, and no answer.
 
 **Wrong guess.** Naming it was thought enough. The draft was then saved first, over the same slow way, until the host's ten minutes were over.
 
-**Test.** The last of `tests/site/test_site_hand_offs.py`.
+**Test.** `tests/site/test_site_hand_offs.py`: a runner that shuts down in a slow save.

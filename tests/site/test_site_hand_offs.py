@@ -79,3 +79,15 @@ def test_a_runner_that_shuts_down_in_a_slow_save_sends_its_last_capture_too():
     first.machine.stop_agent()
     pool.until(lambda: len(pool.starts(job)) == 2, 600)
     assert pool.starts(job)[1].began_with == first.lines
+
+
+def test_an_erased_runner_goes_once_one_host_has_its_last_capture():
+    plans = (CampusPlan("north", labs=(LabPlan(RUNNER.lab, erased=True),)),)
+    pool = Pool((*grid("north", 2, 1), RUNNER), plans, imitates_snapshots=True, **AS_GOOD)
+    pool.machines["north-b1"].lend(False)
+    job = pool.submit(labels=("gpu",))
+    pool.run(500)
+    pool.barriers.rates[RUNNER.name] = MIB / 4  # so that its instance has ended by then
+    reboot(pool, pool.machines[RUNNER.name], 20.0)
+    pool.until(lambda: len(pool.starts(job)) == 2)
+    assert pool.starts(job)[1].began_with == pool.starts(job)[0].lines

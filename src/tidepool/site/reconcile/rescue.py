@@ -6,9 +6,11 @@
 from enum import Enum, auto
 
 from tidepool.model.job import Cause, Ending, JobState, Outcome
+from tidepool.model.site_messages import Skip
 from tidepool.site.copies.facts import can_be_committed
 from tidepool.site.copies.keeper import Keeper
 from tidepool.site.copies.origins import Origin, may_be_unheard, origins_of
+from tidepool.site.copies.save import Capture
 from tidepool.site.fleet import Host
 from tidepool.site.job import Job, RunPhase
 from tidepool.site.reconcile import reasons
@@ -109,6 +111,17 @@ class Rescue:
             restoring.enter(job, RunPhase.RESCUING)
             state.note(job, JobState.RESTORING, *reasons.rescuing(job, lost))
             state.clock.again_in(state.tuning.recheck_seconds)
+        if not (is_being_saved or job.changing):
+            self._name_if_out(job, lost, origin.capture)
+
+    def _name_if_out(self, job: Job, lost: Host, capture: Capture) -> None:
+        """As the draft. Only then may its host leave, and would a later controller know of it."""
+        state, checkpoint = self._state, capture.proposal.checkpoint
+        is_unnamed = checkpoint.number == job.record.next_number or checkpoint == job.record.skipped
+        if is_unnamed and any(
+            not (each is lost or each.is_leaving) for each in state.sources(job, checkpoint)
+        ):
+            state.change(job, Skip(checkpoint, max(0.0, state.clock.now - capture.at), capture.proposal))
 
     def _hold_back(self, job: Job, *, is_so: bool) -> None:
         state, watch = self._state, job.save.held_back
