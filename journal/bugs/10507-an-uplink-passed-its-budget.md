@@ -27,6 +27,6 @@ So it is done only under a budget of 3 MB/s. Above that, the tenth that is never
 
 ## The simulated uplink
 
-[A simulated week](../misses-of-the-week.md) once reached 148% (seed 99303), and a lab's link 102% (99302). The simulator's messages take no bytes, so that has another cause. No slice of five hours that was run for [one rate](../one-rate.md) passed 91%.
+[A simulated week](../misses-of-the-week.md) once reached 148% (seed 99303), and a lab's link 102% (99302). The simulator's messages take no bytes, so that has another cause. No slice of five hours that was run for [one rate](../one-rate.md) passed 95%.
 
 **No test.** Those were whole weeks of earlier code, and the hour was not kept. No run has yet filled a wider uplink with messages.
