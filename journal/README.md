@@ -24,6 +24,7 @@ These are records of their time. [The manual](../README.md#the-manual) describes
 | | [cost-of-a-call](cost-of-a-call.md) | Fewer calls to etcd, quicker takeovers and commands, and why the seal stays |
 | | [leader-at-scale](leader-at-scale.md) | Paced commits, followers of output, cold files, and 40,000 jobs |
 | | [remarks](remarks.md) | Notes that hold up no job, and why jobs waited a minute after a reboot |
+| | [cost-of-the-leader](cost-of-the-leader.md) | Which lines other campuses are sent, what reading a job back costs, and waiting for a slow campus |
 | | [bounded-steps](bounded-steps.md) | Requests at the stated limits that do not stop the leader |
 | | [cost-of-the-servers](cost-of-the-servers.md) | 32,000 jobs with output and 64,000 without: the profile, each cut, and a failover |
 | | [vault](vault.md), [vault-process](vault-process.md) | Inputs, output and results; their own process, and packs |

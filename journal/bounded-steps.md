@@ -49,7 +49,29 @@ A job's place follows from its submission, so a new priority or `max_running`, o
 The owner gets no turn meanwhile. Nothing is written, since a new leader lines every job up afresh. An array's old `max_running` keeps its own list of places until that is empty: with one list, each move would have shown or hidden them all.
 A failed parent holds its child's records in slices too, and its rerun lets them go likewise.
 
+## A controller's backlog
+
+A frame with thousands of changes was one step, and so were all the frames that had arrived behind it. The leader now lets other work in after every 250 items.
+
+## Collecting garbage
+
+A collection walks every object that is not frozen, at about 0.7 µs each. One of 2 s [deposed a leader](where-the-time-goes.md#what-went-wrong) that had 14,000 connections. A leader of 20,000 jobs and few connections has 220,000 objects.
+A census of real servers under load found almost no garbage among old objects: 200 closed connections left none. What remains is a core that has been thrown away, at the end of a term or when a deputy hands a campus back.
+
+| Rule | Effect |
+|---|---|
+| A server collects and freezes once it has 150,000 new objects, and no longer only once a minute. Beyond 300,000, or 150,000 in a takeover, it freezes them unwalked. | With two million new objects in a minute, the longest stop fell from 0.24 s to 0.025 |
+| A leader does not walk the frozen ones because its memory has doubled. That waits until it no longer leads. | The stop that deposed one is gone, unless the machine is short of memory |
+
+| Not built | Why |
+|---|---|
+| Thawing a slice at a time | Python has no call for it, and a cycle that spans two slices would stay |
+| Marking in Python, between other work | Its set of addresses would take the most memory just when memory is short |
+| Collecting in a forked child | It would copy the heap, likewise |
+
 ## Not yet bounded
 
 - The first step still reads each record once, and changes every job that has a slot: about 20 µs each.
-- A dispatch looks at each of a user's 1,000 kinds for each job, and the controller's scans and the collection of garbage were not touched.
+- A dispatch looks at each of a user's 1,000 kinds for each job.
+- The overview reads every started job: 0.1 s for 20,000.
+- A walk over everything still stops a controller whose memory has doubled, at most every six hours, and any server that is short of memory.
