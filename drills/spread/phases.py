@@ -9,7 +9,8 @@ from dataclasses import dataclass
 from drills.record import Begin, Event, Fault, Submit, only
 from drills.scenario import Action
 from drills.spread.notes import Note, Usage
-from drills.spread.steps import HALTS, Step, What
+from drills.spread.repeats import faults_by_node, repeated_work, steps_by_job
+from drills.spread.steps import Step, What
 from drills.windows import Span, windows
 
 _ENDING = (Action.KILL, Action.POWER_OFF, Action.RECLAIM, Action.SHUT_DOWN)
@@ -41,7 +42,7 @@ class Request:
 
 def phases(events: list[Event], steps: list[Step]) -> dict[str, list[Request]]:
     submitted = {job: each.sent for each in only(Submit, events) for job in each.jobs}
-    by_job, faults = _by_job(events, steps), _faults_by_node(events)
+    by_job, faults = steps_by_job(events, steps), faults_by_node(events, _ENDING)
     (begin,), disturbed = only(Begin, events), windows(events)
     kinds = {job: each.kind for each in only(Submit, events) for job in each.jobs}
     found: defaultdict[str, list[Request]] = defaultdict(list)
@@ -55,45 +56,6 @@ def phases(events: list[Event], steps: list[Step]) -> dict[str, list[Request]]:
             found[f"Restores after {fault.action} of {fault.cause}"].append(restore)
         found["Results"] += _ends(own)
     return {name: each for name, each in sorted(found.items()) if each}
-
-
-def repeated_work(events: list[Event], steps: list[Step]) -> dict[str, list[float]]:
-    """By what ended it, the seconds that each instance ran beyond the capture that the next began from."""
-    faults = _faults_by_node(events)
-    found: defaultdict[str, list[float]] = defaultdict(list)
-    for own in _by_job(events, steps).values():
-        for ran, following in itertools.pairwise(each for each in own if each.what is What.RUNS):
-            there = [each for each in own if each.host == ran.host and ran.at < each.at < following.at]
-            captures = [each for each in there if each.what is What.CAPTURING]
-            ends = [each.at for each in there if each.what in (What.HALTED, What.STOPPED, What.REMOVED)]
-            ends += [each.at for each in captures[-1:] if each.detail == HALTS]
-            fault = _first_fault(faults, ran, following)
-            if fault and fault.action in (Action.KILL, Action.POWER_OFF):
-                ends.append(fault.at)
-            kept = max((each.at for each in captures if each.number == following.number), default=ran.at)
-            cause = f"{fault.action} of {fault.cause}" if fault else "a move"
-            found[cause].append(max(0.0, min(ends, default=following.at) - kept))
-    return dict(sorted(found.items()))
-
-
-def _by_job(events: list[Event], steps: list[Step]) -> dict[str, list[Step]]:
-    by_job: dict[str, list[Step]] = {job: [] for each in only(Submit, events) for job in each.jobs}
-    for step in steps:
-        if step.job in by_job:
-            by_job[step.job].append(step)
-    return by_job
-
-
-def _faults_by_node(events: list[Event]) -> dict[str, list[Fault]]:
-    faults: defaultdict[str, list[Fault]] = defaultdict(list)
-    for fault in only(Fault, events):
-        for node in fault.nodes if fault.begins and fault.action in _ENDING else ():
-            faults[node].append(fault)
-    return faults
-
-
-def _first_fault(faults: dict[str, list[Fault]], ran: Step, following: Step) -> Fault | None:
-    return next((each for each in faults[ran.host] if ran.at < each.at < following.at), None)
 
 
 def _last(steps: Iterable[Step], what: What, otherwise: float = 0.0) -> float:
@@ -139,7 +101,7 @@ def _restores(own: list[Step], faults: dict[str, list[Fault]]) -> Iterator[tuple
     """From each fault on the host of the job's latest instance, until the job ran again."""
     runs = [each for each in own if each.what is What.RUNS]
     for ran, following in itertools.pairwise(runs):
-        if fault := _first_fault(faults, ran, following):
+        if fault := next((each for each in faults[ran.host] if ran.at < each.at < following.at), None):
             yield fault, next(_starts(own, fault.at))
 
 

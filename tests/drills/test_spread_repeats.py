@@ -2,7 +2,7 @@
 
 from drills.record import Fault, Submit
 from drills.scenario import Action
-from drills.spread.phases import repeated_work
+from drills.spread.repeats import repeated_work
 from drills.spread.steps import HALTS, Step, What
 
 SUBMIT = Submit(0.0, "ada", "key", "kind", (), "1", ["1"], "")
@@ -30,3 +30,8 @@ def test_a_last_capture_that_is_passed_over_counts_up_to_the_halt():
 def test_a_killed_job_that_starts_over_repeats_all_that_it_ran():
     kill = Fault(True, Action.KILL, "hosts", ("a",), at=25)
     assert repeated_work([SUBMIT, kill], steps(Step(41, "b", What.RUNS, "1"))) == {"kill of hosts": [24]}
+
+
+def test_a_trial_that_is_discarded_repeats_nothing():
+    beside = steps(Step(41, "b", What.RUNS, "1", 1), Step(50, "a", What.CAPTURING, "1", 2))
+    assert repeated_work([SUBMIT], beside) == {}
