@@ -1,15 +1,19 @@
 # 11025: a rerun mixed up folders that share a name
 
-State: open. The wrong answer is now a refusal. Found by independent testing of reruns.
+State: fixed, but for jobs that a client of 0.6.0 submitted. Found by independent testing of reruns.
 
 **Seen.** Two inputs each had a `conf`. A rerun with one of them kept a file that had been deleted from it, or lost the other's files, and succeeded.
 
-**Cause.** A job records only the top-level names that each input gave, and a folder that is given by name replaces all below that name.
+**Cause.** A job's shared inputs are one bundle, of which it records only the top-level names that each input gave. A folder that is given by name replaces all below that name.
 
-**Fix.** A submission also records the folders that several inputs fill. A rerun that would have to take one apart is refused, and one that gives the contents of all those inputs again works.
+**First fix.** Such a rerun was refused, though the manual says that it works.
 
-**Not chosen.** Recording every path of such folders: hosts of 0.6.0 would take them for top-level names, and drop the inputs.
+**Fix.** Inputs that fill one folder together are each sent as an excerpt with its own bundle, which hosts of 0.6.0 already merge. A rerun drops the bundle of the input that is given again, and lays the new one beside the others. That covers a row's own folder too.
 
-**Left.** Such a mend needs a new job. To be right, `only_inputs` must take paths below the top, as a new feature of hosts, which was not built. A job that a client of 0.6.0 submitted has no such record, and is rerun as before.
+**Not chosen.** Recording every path of such folders: hosts of 0.6.0 would take them for top-level names and drop the inputs, and the record has room for only 16 KB.
 
-**Test.** `test_a_rerun_does_not_mix_up_folders_that_share_a_name`, and an expected failure beside it.
+**Cost.** Such inputs are walked twice, so that a clash is still found before anything is sent. Placement does not favour hosts that have them. A link from one of them into another input is copied with a warning. A keyed submission of them by 0.6.0 may not be recognised when a newer client repeats it.
+
+**Limits.** A rerun that names the merged folder by a path that the job was not given, such as `code/conf` for `code/`, is refused, and says to give it as before. A job that a client of 0.6.0 submitted has no record of which file came from where, so nothing can take its folders apart, and it is rerun as before. That is an expected failure.
+
+**Tests.** `test_a_rerun_does_not_mix_up_folders_that_share_a_name` and the three after it, in `tests/cli/test_sweeps.py`.

@@ -16,7 +16,7 @@ from tidepool.broker.core.jobs.exports import Exports
 from tidepool.broker.core.jobs.family import Family
 from tidepool.broker.core.jobs.mending import Runs
 from tidepool.broker.core.jobs.notices import Notices
-from tidepool.broker.core.jobs.old_inputs import without_folders
+from tidepool.broker.core.jobs.old_inputs import with_merged_folders, without_folders
 from tidepool.broker.core.jobs.outgrowing import within_offers
 from tidepool.broker.core.jobs.parents import UNSUCCESSFUL
 from tidepool.broker.core.jobs.records import Jobs
@@ -170,8 +170,8 @@ class Admission:
             )
         runs = Runs(self._jobs, family)
         failed, last, listed_in = runs.still_failing(failed, request.excerpts)
-        old = without_folders(last.submission, request)
-        limits.check_spec(spec := _as_asked(runs.with_latest_limits(old.spec, failed), request))
+        old, rest = with_merged_folders(without_folders(last.submission, request), request)
+        limits.check_spec(spec := _as_asked(runs.with_latest_limits(old.spec, failed), rest))
         chosen = to_bitmap(failed, spec.array) if spec.array else None
         new = Submission(old.user, spec, self._clock.wall, request.key, job, chosen, lender=old.lender)
         new = replace(new, contents=request.contents, sources=(*old.sources, *request.sources))
@@ -402,6 +402,7 @@ def _key_is_taken(family: Family) -> TidepoolError:
 def _is_rerun_by(first: Submission, job: JobId, request: RerunRequest) -> bool:
     if request.contents and request.contents == first.contents:
         request = replace(request, excerpts=())
+    request = replace(request, excerpts=tuple(e for e in request.excerpts if e not in first.spec.excerpts))
     has_its_limits = first.spec == _as_asked(first.spec, request)
     has_resumed = bool(first.origins) or first.resumes_nothing
     return first.rerun_of == job and has_resumed == request.resume and has_its_limits

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from tidepool.broker.core.schema import Submission
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.rows import filled
-from tidepool.model.spec import CONTENTS, InputSource, JobSpec
+from tidepool.model.spec import CONTENTS, Excerpt, InputSource
 from tidepool.model.views import RerunRequest
 
 
@@ -35,25 +35,39 @@ def without_folders(old: Submission, request: RerunRequest) -> Submission:
             )
         only = tuple(sorted({name for each in names for name in each or ()}))
         spec = replace(spec, inputs=spec.inputs if only else None, only_inputs=only)
-    _require_apart(old, request, gone, spec)
     return replace(old, spec=spec, sources=kept)
 
 
-def _require_apart(old: Submission, request: RerunRequest, gone: list[InputSource], left: JobSpec) -> None:
-    """In a folder that several sources have filled, nothing says which file came from which."""
+def with_merged_folders(old: Submission, request: RerunRequest) -> tuple[Submission, RerunRequest]:
+    """A folder that several inputs fill loses only what came from the one that is given again.
+
+    Returns the request without such inputs, since each of the rest replaces all that has its name.
+    """
     merged = {name for each in old.sources if each.is_a_merge for name in each.names or ()}
-    if left.only_inputs or not left.inputs:
-        merged &= set(left.only_inputs)
-    mixed = {n for each in gone if not each.excerpt for n in merged if each.names is None or n in each.names}
-    given = Counter(each.lands_as.encode() for each in request.excerpts if each.lands_as != CONTENTS)
-    own = Counter(each.lands_as.encode() for each in left.excerpts if not each.replaces)
-    mixed |= {name for name, count in given.items() if name in merged or max(count, own[name]) > 1}
-    if mixed:
-        raise TidepoolError(
-            Code.CONFLICT,
-            f"Several inputs fill {min(mixed).decode(errors='replace')[:200]!r} together, so a rerun cannot "
-            "tell what to replace. Submit a new job.",
+    given, own = (Counter(each.lands_as for each in them.excerpts) for them in (request, old.spec))
+    shared = {name for name in given if name.encode() in merged or max(given[name], own[name]) > 1}
+    kept, added = list(old.spec.excerpts), []
+    for new in (each for each in request.excerpts if each.lands_as in shared - {CONTENTS}):
+        places = _places_of(new, request.sources, request)
+        same = (
+            e for e in kept if e.lands_as == new.lands_as and places & _places_of(e, old.sources, request)
         )
+        if not (replaced := next(same, None)):
+            raise TidepoolError(
+                Code.CONFLICT,
+                f"Several inputs fill {new.lands_as[:200]!r} together, so a rerun cannot tell what to "
+                "replace. Give one of them as the job was given it.",
+            )
+        kept.remove(replaced)
+        added.append(replace(new, replaces=False))
+    rest = tuple(each for each in request.excerpts if replace(each, replaces=False) not in added)
+    spec = replace(old.spec, excerpts=(*kept, *added))
+    return replace(old, spec=spec), replace(request, excerpts=rest)
+
+
+def _places_of(excerpt: Excerpt, sources: tuple[InputSource, ...], request: RerunRequest) -> set[str]:
+    own = (each for each in sources if excerpt.bundle and each.excerpt == excerpt.bundle.digest)
+    return {place for each in own for place in _spellings(each, request)}
 
 
 def _has_unrecorded_inputs(old: Submission) -> bool:
@@ -64,8 +78,10 @@ def _has_unrecorded_inputs(old: Submission) -> bool:
 
 
 def _is_given(old: InputSource, request: RerunRequest) -> bool:
-    def spellings(source: InputSource) -> set[str]:
-        plain = {source.folder, source.given} - {""}
-        return plain | {filled(each, request.row) for each in plain if request.row}
+    folders = (_spellings(each, request) for each in request.sources if not each.is_one_name)
+    return any(_spellings(old, request) & each for each in folders)
 
-    return any(spellings(old) & spellings(each) for each in request.sources if not each.is_one_name)
+
+def _spellings(source: InputSource, request: RerunRequest) -> set[str]:
+    plain = {source.folder, source.given} - {""}
+    return plain | {filled(each, request.row) for each in plain if request.row}
