@@ -1,13 +1,25 @@
 # 11028: a call went on without a file beside its module
 
-State: open. The wrong answer is now a failure that names the file. Found by independent testing of connectors.
+State: fixed for what Python reads. Compiled code and other programs are [7610](7610-programs-that-fail-aloud.md). Found by independent testing of connectors.
 
 **Seen.** `ConfigParser.read` and `exists` of a path made from `__file__` found nothing, and `pkgutil.iter_modules` none of a package's modules. The call succeeded.
 
 **Cause.** `__file__` is the caller's path, which the job lacks, and only searches of it were guarded. A package's modules come as texts, and lie in no folder.
 
-**Fix.** A call brings the names beside its modules. If it looks at one of those by the caller's path, it fails and says to use a relative one, even if it catches the error. `pkgutil` is told of the modules.
+**First fix.** A call brings the names beside its modules. If it looks at one of those by the caller's path, it fails and says to use a relative one, even if it catches the error. `pkgutil` is told of the modules.
 
-**Left.** Such a call fails where it could have been right, as in [7610](7610-programs-that-fail-aloud.md), and looks by compiled code are not seen. Redirecting Python's own opens would miss those too. With the job's directory at the caller's path, a listing of it would lack the unsent files in silence. Neither was built.
+**Fix.** That refused calls whose file was among the inputs. A call now also brings each input's path at home, and Python's opens, looks and listings of anything within one are led to the job's copy (`executor/job/home_paths.py`). They give the caller's paths back. The first fix still guards what was not sent.
 
-**Test.** `test_a_call_gives_what_it_would_at_home[files beside a module]` and `[modules of a package]`. `test_a_call_finds_an_input_beside_its_module` is an expected failure.
+| Not led there | Why |
+|---|---|
+| A folder above the inputs, or one that two inputs fill | Its listing would differ from home's in silence, which undid the attempt of 7610. |
+| Writes | They would seem to reach the caller's files. They fail, as before. |
+| The contents of a folder of over 1,000 names, given with a trailing slash | The names travel with each call. |
+
+**Wrong turn.** The guard on searches asked whether a path exists, and was now told that it does, so `data/../*` found nothing in silence. It asks the job's own files.
+
+**Not chosen.** The job's directory at the caller's path would serve compiled code too, but another program's listing of it would lack the unsent files in silence.
+
+**Cost.** In a call, each `open` and `stat` passes through Python code first, which was not timed.
+
+**Tests.** `test_a_call_finds_an_input_beside_its_module`, and the cases of `test_a_call_gives_what_it_would_at_home` about paths, modules and packages.

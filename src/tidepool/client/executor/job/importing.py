@@ -8,7 +8,7 @@ import pkgutil
 import sys
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
-from functools import wraps
+from glob import has_magic
 from importlib import import_module
 from importlib.abc import Loader
 from importlib.machinery import (
@@ -18,7 +18,7 @@ from importlib.machinery import (
     ModuleSpec,
     SourceFileLoader,
 )
-from itertools import islice
+from itertools import islice, takewhile
 from pathlib import Path, PurePath
 from traceback import walk_stack
 from types import ModuleType
@@ -26,11 +26,12 @@ from typing import Any
 
 from ...sent_files import SentFiles
 from .generators import SeededGenerators
+from .home_paths import HomePaths
 from .lacking import Lacking, fatal_uses, is_stand_in, stand_in
 from .parcel import Imports
 from .unpickling import loads
 
-_NOT_HERE = "The job has no {}. Put it in `inputs`, and name it by a relative path."
+_NOT_HERE = "The job has no {}. Put it in `inputs`. To write it, or for compiled code, use a relative path."
 _LOOKS = {"open", "os.listdir", "os.scandir", "sqlite3.connect"}
 _SEARCHES = {"glob.glob", "os.walk", "pathlib.Path.glob", "pathlib.Path.rglob"}
 
@@ -54,38 +55,21 @@ class _Folder:
 
 class Importer(Loader):
     def __init__(self, imports: Imports, generators: SeededGenerators) -> None:
-        self._sources, self._imported, self._small_values, self._home, self._beside = imports
+        self._sources, self._imported, self._small_values, self._home = imports[:4]
         self._generators, self._files = generators, SentFiles(os.getcwd())
         self._borrowed: dict[tuple[str, str], bytes | None] = {}  # the small values that an import wanted
+        self._beside: dict[str, list[str] | None] = {}
+        self._paths = HomePaths(self._require_not_at_home)
         sys.meta_path.insert(0, self)
         sys.addaudithook(self._on_event)
-        self._is_watching = False
 
-    def watch(self, beside: dict[str, list[str] | None]) -> None:
-        """From now on a look at a file beside a module fails the call, which might go on without it.
+    def watch(self, imports: Imports) -> None:
+        """From now on a look at an unsent file beside a module fails the call, which might go on without it.
 
         What an import made of one has been compared with the caller's.
         """
-
-        def watched(real: Callable[..., Any]) -> Callable[..., Any]:
-            @wraps(real)
-            def look(path: Any, *more: Any, **options: Any) -> Any:
-                self._require_not_at_home(path)
-                return real(path, *more, **options)
-
-            for functions in (
-                os.supports_fd,
-                os.supports_dir_fd,
-                os.supports_follow_symlinks,
-                os.supports_effective_ids,
-            ):
-                functions.update([look] * (real in functions))
-            return look
-
-        self._beside = {folder: names for folder, names in beside.items() if not _exists(folder)}
-        if self._beside and not self._is_watching:
-            vars(os).update({name: watched(getattr(os, name)) for name in ("stat", "lstat", "access")})
-            self._is_watching = True
+        self._beside = {folder: names for folder, names in imports.beside.items() if not _exists(folder)}
+        self._paths.lead(imports.inputs, must_check=bool(self._beside))
 
     def get_data(self, path: str) -> bytes:
         """Without this, `pkgutil.get_data` would give None."""
@@ -115,14 +99,23 @@ class Importer(Loader):
 
     def _on_event(self, event: str, arguments: tuple[Any, ...]) -> None:
         """A search of a folder that only the caller has would find nothing, and raise nothing."""
-        if event in _LOOKS and self._is_watching:
+        if event in _LOOKS:
             self._require_not_at_home(arguments[0])
-        if event in _SEARCHES and isinstance(arguments[0], str | PurePath):
+        if (
+            event in _SEARCHES
+            and isinstance(arguments[0], str | PurePath)
+            and not self._is_sent(arguments[0])
+        ):
             path, home = PurePath(arguments[0]), PurePath(self._home)
             top = PurePath(*path.parts[: len(home.parts) + 1])  # which may be there as `software`
-            is_here = os.access(home, os.W_OK) or (top != home and os.path.exists(top))
+            is_here = _exists(home, os.W_OK) or (top != home and _exists(top))
             if path.is_relative_to(home) and home.name and not is_here:
                 raise Lacking(_NOT_HERE.format(path))
+
+    def _is_sent(self, pattern: str | PurePath) -> bool:
+        """Whether the folder in which a search begins is an input."""
+        plain = takewhile(lambda part: not has_magic(part), PurePath(pattern).parts)
+        return bool(self._paths.here(PurePath(*plain)))
 
     def find_spec(self, name: str, path: object = None, target: object = None) -> ModuleSpec | None:
         if name not in self._sources:
@@ -194,8 +187,9 @@ class Importer(Loader):
         )
 
 
-def _exists(path: str | PurePath, access: Callable[..., bool] = os.access) -> bool:
-    return access(path, os.F_OK)
+def _exists(path: str | PurePath, mode: int = os.F_OK, access: Callable[..., bool] = os.access) -> bool:
+    """In the job itself, since `os.access` comes to lead home's paths to the inputs."""
+    return access(path, mode)
 
 
 def _is_harmless() -> bool:
