@@ -112,12 +112,24 @@ def test_the_end_comes_from_the_results(result, lines):
     assert followed([(1, LONG)], lines, result) == (b"1999\n" if lines else LONG) + result.removeprefix(LONG)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="10430: it passes for one that has only grown")
 def test_a_change_at_the_top_of_a_large_file_that_also_grows_is_seen():
     assert b"new\n" in followed([(1, b"old\n" + LONGER), (1, b"new\n" + LONGER + b"more\n")])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="11183: it remembers only the present file")
 def test_a_restore_to_before_a_rotation_repeats_no_line():
     states = [(1, b"a\nb\n", "old", b""), (1, b"c\n", "new", b"a\nb\n"), (2, b"a\nb\n", "restored", b"")]
     assert followed(states) == b"a\nb\nc\n"
+
+
+@pytest.mark.parametrize("lines", [None, 1])
+@pytest.mark.parametrize("header", [b"", b"name\n"])
+def test_nor_do_the_rotations_that_the_job_then_makes_again(header, lines):
+    a, b, c, d = (header + each for each in (b"a\nb\n", b"c\nd\n", b"e\n", b"e\nf\n"))
+    first = [(1, a, "old", b""), (1, b, "2", a + b"late\n"), (1, c, "3", b"")]
+    again = [(2, a, "4", b""), (2, a + b"late\n", "4", b""), (2, b, "5", b""), (2, d, "6", b"")]
+    assert followed(first + again, lines) == followed(first, lines) + b"f\n"
+
+
+def test_a_log_that_goes_otherwise_after_such_a_restore_is_shown_from_there():
+    states = [(1, b"a\nb\n"), (1, b"c\n"), (2, b"a\n"), (2, b"a\nB\n"), (2, b"C\n"), (2, b"a\n")]
+    assert followed(states) == b"a\nb\nc\nB\nC\na\n"

@@ -5,6 +5,7 @@ import posixpath
 import time
 from collections.abc import Callable, Iterator
 from contextlib import suppress
+from functools import cache
 from pathlib import PurePath
 from urllib.parse import urlencode
 
@@ -33,8 +34,9 @@ RETRY_SECONDS = 0.25
 POLL_SECONDS = 0.5
 QUIET_SECONDS = 3.0  # before a wait is worth a word
 REMEMBERED_BYTES = 1 << 20
-SMALL_BYTES = 16 << 10  # of a file that is read whole at each look
+SMALL_BYTES = 16 << 10  # of what is remembered, so much is read again for each look, on average
 RENAMED_TRIED = 4
+REMEMBERED_FILES = 1000  # that have had the name before
 OVERLAP_BYTES = 1024  # read again at each look, to see that the file has only grown
 
 _TOO_FAR = f"Only the last {format_size(MAX_LINES_BYTES)} were searched for the lines."
@@ -75,6 +77,38 @@ def last_lines(
             raise TidepoolError(Code.CONFLICT, "The file went back while it was being read. Read it again.")
 
 
+_Given = tuple[int, bytearray]  # what has been given of a file, and where in it that starts
+
+
+class _OtherFiles:
+    """Those that have had the followed name before the present one, and, since a restore, after it."""
+
+    def __init__(self) -> None:
+        self._files: list[_Given] = []
+        self._earlier = 0
+
+    def add(self, file: _Given) -> None:
+        self._files.insert(self._earlier, file)
+        self._earlier += 1
+        size = sum(len(given) for _, given in self._files)
+        while self._earlier and (size > REMEMBERED_BYTES or len(self._files) > REMEMBERED_FILES):
+            size -= len(self._files.pop(0)[1])
+            self._earlier -= 1
+
+    def better(
+        self, present: _Given, reach: int, matched: Callable[[_Given], int], may_be_earlier: bool
+    ) -> _Given | None:
+        """The nearest of those that match furthest, if that is past `reach`. It becomes the present one."""
+        earlier = range(self._earlier)[::-1] if may_be_earlier else ()
+        scores = {at: matched(self._files[at]) for at in (*earlier, *range(self._earlier, len(self._files)))}
+        if max(scores.values(), default=0) <= reach:
+            return None
+        at = max(scores, key=scores.__getitem__)
+        self._files.insert(self._earlier, present)
+        self._earlier = at + (at >= self._earlier)
+        return self._files.pop(self._earlier)
+
+
 class Follower:
     """Gives what a file gains. A restore or a rewrite may put the file back, so it remembers what it has
     given, passes over as much of that as is written again, and goes on from the first line that differs.
@@ -98,6 +132,9 @@ class Follower:
         self._checked = 0  # how much of that the file is known to have
         self._ahead: tuple[int, bytearray] | None = None  # given, from beyond where a restore put the file
         self._is_restored = False  # since it last gave anything
+        self._files = _OtherFiles()
+        self._may_be_earlier = False  # it has been restored, and not replaced since
+        self._looks, self._is_rechecking = 0, False  # at its end, since it first changed after a whole check
         self._seeks_a_line = False  # the start of the one that has the byte at `_start`
         self._is_at_end, self._ends_a_line = False, True
 
@@ -140,11 +177,12 @@ class Follower:
         last, self._last, self._is_at_end = self._last, part, False
         if last and last.epoch != part.epoch:
             self._note(f"Job {self._job} was restored, so the file went back to how it was saved.")
-            self._checked, self._is_restored = 0, True
+            self._checked, self._is_restored, self._may_be_earlier = 0, True, True
+            self._is_rechecking = False
         elif last and (
             last.identity != part.identity or (last.change != part.change and part.size <= last.size)
         ):
-            self._checked = 0
+            self._checked, self._may_be_earlier = 0, False
         if self._start is None or self._seeks_a_line:
             self._begin(part)
         assert self._start is not None
@@ -154,15 +192,57 @@ class Follower:
         if not 0 <= at <= self._checked <= at + same or (self._checked and part.size < self._start):
             self._checked = 0
         elif same < len(known) or part.size < self._start:
-            yield from self._go_back(self._given.rfind(b"\n", 0, at + same) + 1, part.size)
+            kept = self._given.rfind(b"\n", 0, at + same) + 1
+            if self._turns_to_another_file(kept, part):
+                return
+            yield from self._go_back(kept, part.size)
             if self._start is None or self._seeks_a_line:
                 return
         else:
             yield from self._gain(part, at, same)
-        is_small = self._start + self._checked <= SMALL_BYTES and self._is_at_end
-        self._query = FileQuery(
-            self._path, self._start + max(self._checked - OVERLAP_BYTES, 0) * (not is_small)
-        )
+        self._looks += self._is_at_end and bool(self._looks or (last and last.change != part.change))
+        is_small = self._start + self._checked <= SMALL_BYTES
+        if self._is_at_end:  # a file that grows may have changed higher up too
+            self._is_rechecking = self._checked == len(self._given) <= self._looks * SMALL_BYTES
+        if self._is_at_end and (is_small or self._is_rechecking):
+            self._query, self._looks = FileQuery(self._path, self._start), 0
+            self._checked *= is_small
+        else:
+            self._query = FileQuery(self._path, self._start + max(self._checked - OVERLAP_BYTES, 0))
+
+    def _turns_to_another_file(self, kept: int, part: FilePart) -> bool:
+        """A restore can bring back a log from before it was rotated, and the job then rotates it again."""
+
+        @cache
+        def read(offset: int) -> bytes:
+            with suppress(TidepoolError):  # lines are then shown again
+                again = self._call(routes.FILE, FileQuery(self._path, offset), self._job)
+                return again.data if again.epoch == part.epoch else b""
+            return b""
+
+        def matched(file: _Given) -> int:
+            start, given = file
+            if start and start >= part.size:  # it has yet to get there
+                return 1
+            same = 0
+            while same < len(given) and (data := read(start + same)):
+                known = bytes(given[same : same + len(data)])
+                same += (more := _length_in_common(known, data))
+                if more < len(known):
+                    break
+            return _reach(start, given.rfind(b"\n", 0, same) + 1)
+
+        assert self._start is not None
+        present = self._start, self._given
+        if not (
+            other := self._files.better(present, _reach(self._start, kept), matched, self._may_be_earlier)
+        ):
+            if not (self._is_restored and self._may_be_earlier):
+                self._files.add((self._start, self._given[:]))
+            return False
+        (self._start, self._given), self._checked, self._ahead = other, 0, None
+        self._query, self._is_restored, self._is_rechecking = FileQuery(self._path, self._start), True, False
+        return True
 
     def _begin(self, part: FilePart) -> None:
         if part.is_cut:
@@ -181,6 +261,7 @@ class Follower:
             yield new
             self._given += new
             self._is_restored, self._ends_a_line = bool(self._ahead), new.endswith(b"\n")
+            self._may_be_earlier = False
         if self._ahead and self._start + len(self._given) >= self._ahead[0]:
             self._given += self._ahead[1]
             self._ahead = None
@@ -215,7 +296,7 @@ class Follower:
     def _rest_of_renamed(self, last: FilePart) -> Iterator[bytes]:
         """A log that is rotated goes on under another name in its folder."""
         folder, offset = posixpath.dirname(self._path), (self._start or 0) + len(self._given)
-        if self._start is None or self._checked < len(self._given):
+        if self._start is None or (self._checked < len(self._given) and not self._is_rechecking):
             return
         with suppress(TidepoolError):  # the note that follows covers it
             near = self._call(routes.FOLDER, FolderQuery(folder or "."), self._job).entries
@@ -227,6 +308,9 @@ class Follower:
                     if (part.epoch, part.identity) != (last.epoch, last.identity) or not part.data:
                         break
                     yield part.data
+                    self._given += part.data
+                    self._start += (excess := max(len(self._given) - REMEMBERED_BYTES, 0))
+                    del self._given[:excess]
                     offset, self._ends_a_line = offset + len(part.data), part.data.endswith(b"\n")
 
     def _rest(self) -> Iterator[bytes]:
@@ -261,6 +345,10 @@ class Follower:
         end = self._transport.request("GET", f"/results/{self._job}/file?{query}").body
         before, *lines = end[:-1].rsplit(b"\n", self._first.lines)
         return start if len(lines) < self._first.lines else min(start + len(before) + 1, size)
+
+
+def _reach(start: int, matching: int) -> int:
+    return start + matching if matching else 0
 
 
 def _length_in_common(known: bytes, data: bytes) -> int:
