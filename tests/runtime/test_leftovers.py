@@ -99,6 +99,28 @@ async def test_a_worker_that_detaches_and_rests_is_not_lost(start, brief):
     assert not (await job.finish()).is_success
 
 
+async def test_a_detached_tail_that_nobody_hears_is_killed_without_blame(start, brief):
+    outcome = await (await start("setsid tail -f /dev/null >/dev/null 2>&1 &")).finish()
+    assert outcome.is_success and outcome.detail.startswith("killed tail")
+
+
+@pytest.mark.parametrize(
+    "script",
+    [
+        "setsid sh -c 'tail -f /dev/null; : >result' >/dev/null 2>&1 &",
+        "setsid tail -f /dev/null >result 2>&1 &",
+        *(
+            f"printf '#!%s\\nimport time; time.sleep(500)' $(command -v python3) >{name}; chmod +x {name};"
+            f"setsid ./{name} >/dev/null 2>&1 &"
+            for name in ("tail", "sleep")
+        ),
+    ],
+    ids=["awaited", "into a file", "script named tail", "script named sleep"],
+)
+async def test_but_not_one_that_could_do_more(start, brief, script):
+    assert (await (await start(script)).finish()).is_of_leftovers
+
+
 def detached(program):
     return [
         "sh",

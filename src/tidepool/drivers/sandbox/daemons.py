@@ -49,14 +49,22 @@ def can_do_no_more(pids: list[int]) -> bool:
     servers = set(filter(_listens, living))
 
     def is_spent(pid: int) -> bool:
-        if living[pid]["Name"] == "sleep" and int(living[pid]["PPid"]) not in living:
-            return True  # it will only exit, and nobody would hear
+        if int(living[pid]["PPid"]) not in living and _writes_no_file(pid, living[pid]["Name"]):
+            return True  # it will only print and exit, and nobody would hear
         above = pid
         while above in living and above not in servers:
             above = int(living[above]["PPid"])
         return above in servers or _waits_for_ever(pid, living[pid])
 
     return all(map(is_spent, living))
+
+
+def _writes_no_file(pid: int, name: str) -> bool:
+    """A script has its own name too, but runs another program."""
+    with suppress(OSError):
+        program = os.path.basename(os.readlink(f"/proc/{pid}/exe"))
+        return name in ("sleep", "tail") and program in (name, "busybox", "coreutils")
+    return False
 
 
 def _living(pids: list[int]) -> dict[int, dict[str, str]]:
