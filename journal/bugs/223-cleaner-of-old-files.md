@@ -34,5 +34,13 @@ The fix above misses one case. Someone who is given the path of the job's direct
 
 ## Why no fix is possible without rights
 
-Whoever may delete there is root or the agent's own user. To an agent without rights, such a deletion and the job's own leave the same state and the same inotify event, and fanotify names no process but the listener itself.
-A private mount would not help: both can still reach it through `/proc/PID/root`, by a path just as exact. The service has one, which keeps cleaners out, and a job's directory on a disk is no safer from them.
+Whoever may delete there is root or the agent's own user. [An experiment](../../experiments/who_deleted.py), run as an ordinary user on Linux 7.3, tried each way of telling such a deletion from the job's own.
+
+| Way | Result |
+|---|---|
+| inotify | The two events are the same, byte for byte. |
+| fanotify | Both name process 0. Events with a pidfd are refused. |
+| A fanotify mark on the job's own mount | `EPERM` |
+| A private mount | The plain path no longer leads there, but a deletion through `/proc/PID/root` worked. |
+
+So nothing tells them apart. A private mount would leave only that last path, and was not built for an agent without rights. The service has one, and a job's directory on a disk is no safer from an exact path.

@@ -1,6 +1,6 @@
 # 5606: a tool in a Snakemake job ran without its undeclared settings
 
-State: fixed for files, and open for variables. Found by independent testing of connectors.
+State: fixed for files, and open for variables, where an attempt failed. Found by independent testing of connectors.
 
 **Cause.** A file that is not sent is an unreadable placeholder, and `configparser` skips what it cannot read.
 
@@ -24,3 +24,15 @@ That missed a name that is computed, or built into an installed tool.
 **Fourth fix.** A program that the Snakefile starts could write over an input as the job read the Snakefile again. At the first such start, the smallest 16 MB of the sent files are copied, and the rest are watched by size and time. Afterwards the copies of those that changed are put back, and a change to any other fails the job by name. An `Executor`'s imports share this. `test_a_program_that_the_snakefile_runs_does_not_write_over_an_input` shows it.
 
 **Left.** A tool goes on without a variable that `envvars` does not declare. A `getenv` reads the program's own memory, so nothing can see it, and sending every variable would put the user's keys on other people's desktops. `test_a_tool_does_not_go_on_without_a_variable` is an expected failure.
+
+## Attempt at the variables
+
+A job could be told only the names of the unsent variables, and fail if a tool asks for one. We built the watch for that, a preloaded library that wraps `getenv`, and had eight programs read one variable.
+
+| Seen | Not seen |
+|---|---|
+| A dynamic C program, R | Python, Perl, bash, dash, awk, a static C program |
+
+The interpreters copy the whole environment as they start, and look names up in their own tables. A guard on the memory of the values would therefore fire at every shell's start, and each rule runs in one. The watch was dropped.
+
+**Why no other way is left.** A tool may hand on or print all its variables, as the expected failure does, and from outside that looks like any shell's start. To be right for it, the pool must send every value, keys among them, or refuse every rule. Snakemake's `envvars` exists to make that choice.

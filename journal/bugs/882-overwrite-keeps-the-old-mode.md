@@ -29,4 +29,5 @@ A guest copies the content itself before it packs up, by the same rule (`files/l
 That rule still leaves bare a link that was meant as a result and looks like an input, which is the expected failure. Copying more brought a whole reference home for each job, as independent testing found twice.
 
 The two cases can be made to differ in names alone. `ln -s /data/ref ref; : >ref.log` with the result `ref*` puts an input in place, and the expected failure chooses one. The host sees the same links, files and pattern, so no rule on the host gets both right.
-Copying always would be right for both, at the price of the whole reference for each job of an array, which passes its owner's quota and holds the jobs. A dangling link at least fails aloud when it is opened.
+We built copying always. The expected failure then no longer failed, and the three tests in which an input is linked into place did.
+It gives both their content, at the price of the whole reference for each job of an array, which passes its owner's quota and holds the jobs. A dangling link at least fails aloud when it is opened.
