@@ -96,6 +96,7 @@ These are records of their time. [The manual](../README.md#the-manual) describes
 | | [controller-memory](controller-memory.md) | Why a controller seemed to leak |
 | | [simulator-speed](simulator-speed.md), [the-hour](the-hour.md), [real-full-hosts](real-full-hosts.md) | A simulated week; 4,000 real agents; real hosts that lend every core |
 | | [teaching-week](teaching-week.md) | A week of timetables, reboots and accidents as the measure, and where its time goes |
+| | [cheap-placement](cheap-placement.md) | What choosing a host and offering slots cost, and why lost jobs still wait for one link |
 | | [sharing-hosts](sharing-hosts.md) | When a displaced job takes unused memory or shares cores, and how little that saves |
 | | [campus-stampede](campus-stampede.md) | Why jobs are stranded when most of a campus vanishes, and what would help |
 | | [misses-of-the-week](misses-of-the-week.md) | Each simulated target of 0.6.0, with the cause of its miss |
