@@ -157,3 +157,30 @@ def test_a_parked_capture_is_taken_up_though_the_drafts_before_it_are_forgotten(
         runner,
         pool.starts(job)[0].lines,
     )
+
+
+@pytest.mark.parametrize("is_a_crowd", [False, True])
+def test_a_cut_off_line_is_awaited_though_its_lost_runner_is_the_first_to_call(is_a_crowd):
+    pool, job, _ = with_a_holder_on_south(checkpoint_every=100.0)
+    pool.until_saved(job, 200)
+    pool.run(80)
+    first = pool.runner(job)
+    cut_off(pool)
+    pool.run(150)
+    first.power_off()
+    pool.until(lambda: len(pool.starts(job)) == 3)
+    pool.run(30)
+    far, trial = pool.starts(job)[1:]
+    assert far.machine.desktop.campus == "south" and len(far.lines) < len(trial.lines)
+    pool.heal()
+    pool.cut([name for name in (*pool.machines, "north-site") if name[0] == "n" and name != first.node])
+    first.start()
+    campus = pool.controllers["south-site"].core._campuses["north"]
+    pool.until(lambda: campus.host(first.node).in_touch)
+    if is_a_crowd:
+        pool.run(0.01)
+        campus.begin_grace(campus.state.clock.now + 0.001, is_busy=True)
+    pool.run(1)
+    pool.heal()
+    pool.until(lambda: record(pool, job).epoch > 1, 300)
+    assert record(pool, job).epoch == trial.epoch

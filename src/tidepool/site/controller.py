@@ -46,11 +46,11 @@ from tidepool.policy.tuning import Tuning
 from tidepool.site.campus import CampusCore
 from tidepool.site.fleet import Host
 from tidepool.site.relay_shares import RelayShares
+from tidepool.site.services.detector import ORPHAN_SECONDS
 from tidepool.site.session import CONNECTED_AGAIN, LOST_WRITES, REPLACED, REVOKED, Connection, Session
 from tidepool.site.waiting_room import WaitingRoom
 
 MANY_HOSTS = 1500  # later hosts ask for fewer answers to their beats, which are much of our work
-ORPHAN_SECONDS = 10.0  # without a broker for this long, another controller may have been given our campuses
 ONLY_ORPHAN_SECONDS = 120.0  # if there was no other, someone would first have to set one up
 STAMP_SECONDS = 60.0  # even an idle host is a witness of the ledger, at the price of a write to its disk
 ASTRAY_SECONDS = 2.0  # between reports that another controller's hosts call here

@@ -17,6 +17,9 @@ from tidepool.site.fleet import Fleet, Host, Lab
 
 # From a runner's last beat until every idle host that was cut off with it has been missed too
 ROLL_CALL_SECONDS = BUSY_BEAT_SECONDS + IDLE_BEAT_SECONDS + SILENCE_SECONDS + 2 * CHECK_SECONDS
+ORPHAN_SECONDS = (
+    10.0  # without a broker for this long, a controller goes on alone, and may have been replaced
+)
 PATIENCE = 2.5  # times as long as a host said that it would be away
 SEARCH_SECONDS = 15.0  # a host's longest pause between tries, and the tries that a cut-off has left hanging
 MANY_DUE = 0.25  # of a campus's hosts
@@ -35,6 +38,8 @@ class FailureDetector:
         self._fleet = fleet
         self._tuning = tuning
         self._grace_from = self._grace_until = clock.now
+        self._silent_from = clock.now  # when its last host fell silent, or this controller began
+        self._lines_awaited_until = -inf  # after a cut in which its hosts may have gone on alone
         self.is_off_campus = False  # this controller
         self._restarted_at = -inf
         self._busy_until = -inf
@@ -77,6 +82,8 @@ class FailureDetector:
         self._is_deserted = self._is_silent = False
         if now >= self._cut_off_until and not is_first:
             return False
+        if is_first and now > self._silent_from + ORPHAN_SECONDS:
+            self._lines_awaited_until = now + self._tuning.straggler_seconds
         self._cut_off_until = self._back_at = self._grace_from = now
         self._grace_until = max(self._grace_until, now + self._tuning.grace_seconds)
         return True
@@ -85,6 +92,8 @@ class FailureDetector:
         now, tuning = self._clock.now, self._tuning
         self._lab_silenced_at[host.lab] = now
         self._is_silent = not any(lab.in_touch for lab in self._fleet.home_labs)
+        if self._is_silent:
+            self._silent_from = now
         some_remain = any(
             lab.in_touch > tuning.cut_off_share * len(lab.hosts) for lab in self._fleet.home_labs
         )
@@ -152,7 +161,9 @@ class FailureDetector:
     def is_back_from_cut(self) -> bool:
         """And some of its hosts may be yet to call."""
         is_in_that_grace = self._grace_from == self._back_at and self.is_in_grace()
-        return is_in_that_grace and any(lab.in_touch < len(lab.hosts) for lab in self._fleet.home_labs)
+        if not is_in_that_grace and self._clock.reached(self._lines_awaited_until):
+            return False
+        return any(lab.in_touch < len(lab.hosts) for lab in self._fleet.home_labs)
 
     def may_be_searching(self, host: Host) -> bool:
         """The campus is just back, and that host has yet to call on this controller."""
