@@ -1,6 +1,7 @@
 """A third copy on another campus."""
 
 from dataclasses import replace as replace_desktop
+from statistics import median
 
 import pytest
 from msgspec.structs import force_setattr, replace
@@ -317,3 +318,28 @@ def test_a_campus_that_takes_no_replica_is_searched_only_a_few_times_at_once(mon
     start_on_north(pool, *[LIGHT] * 4, checkpoint_every=60.0)
     pool.run(30)
     assert max(map(searches.count, searches)) == 2
+
+
+def test_small_first_copies_that_set_out_together_leave_the_vault_its_share():
+    pool = Pool((*grid("north", 4, 6), *SOUTH), plans(16 * MIB))
+    jobs = start_on_north(pool, *[LIGHT] * 20, checkpoint_every=60.0)
+    uplink, shares = pool.controllers["north-site"].core._campuses["north"].state.fleet.uplink.outward, []
+    while not all(has_replica(pool, job) for job in jobs):
+        assert pool.clock.now < 600
+        pool.run(0.02)
+        shares.append(uplink.granted / uplink.budget)
+    assert 0 < median(filter(None, shares)) < 0.6
+
+
+def test_no_first_copy_sets_out_during_a_rush_of_first_saves(monkeypatch):
+    monkeypatch.setattr(replicas, "RUSH", 1)
+    pool = Pool((*grid("north", 3, 3), *SOUTH), (CampusPlan("north", host_link=4 * MIB), CampusPlan("south")))
+    plan = replicas.Replicas.plan
+    monkeypatch.setattr(replicas.Replicas, "plan", lambda _: None)
+    [job] = start_on_north(pool, LIGHT, checkpoint_every=10.0)
+    array = pool.submit(HEAVY, array=2, campuses=("north",))
+    pool.run(5)
+    monkeypatch.setattr(replicas.Replicas, "plan", plan)
+    pool.run(40)
+    assert not (has_replica(pool, job) or pool.status(f"{array}.0").saved_checkpoint)
+    pool.until(lambda: has_replica(pool, job), 600)

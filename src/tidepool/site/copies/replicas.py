@@ -26,6 +26,8 @@ MOST_SEARCHES = 20  # in vain, a plan. Each goes through a campus, whose hosts m
 REFRESHES_A_SECOND = 20  # at most, since each costs the broker some messages
 FIRST_COPY_SECONDS = 600.0  # none is begun that should take longer, or awaited for twice that
 INCUMBENT = 0.5  # of its cost, so that jobs of about the same cost do not take turns
+LEAST_RATE = 64 << 10
+RUSH = 50  # jobs that are starting or making their first saves, and go before any first copy
 LEAST_FOR_FIRST_COPIES = 0.1  # of the share
 SLOTS_A_READY_RESTORE = 200  # of another campus, for each copy that waits there beyond the first two
 
@@ -57,6 +59,8 @@ class Replicas:
         if state.clock.now >= self._plan_at:
             self._plan_at = state.clock.now + len(state.jobs) / JOBS_RANKED_A_SECOND
             self._choose()
+        if self._unseeded and sum(map(_is_young, state.jobs.values())) > RUSH:
+            return
         fewest = len(self._unseeded) + len(self._seeding) - MOST_SEARCHES  # a job with no host leaves both
         while len(self._unseeded) + len(self._seeding) > fewest and state.clock.now >= self._seed_at:
             if not self._seed():
@@ -151,7 +155,8 @@ class Replicas:
             del self._unseeded[job]
             (campus,) = state.random.choices(able, [self._room[each] for each in able])
             if host := _host_for_replica(self._state, job, campus):
-                self._send(job, host, self._rate_to(campus))
+                # Small ones set out together, and at full speed would take the whole uplink from the vault.
+                self._send(job, host, min(self._rate_to(campus), max(job.size / PLAN_SECONDS, LEAST_RATE)))
                 self._seeding[job] = (host, seconds := job.size / self._seed_rate)
                 self._seed_at = max(self._seed_at, now - PLAN_SECONDS) + seconds
             return True
@@ -214,6 +219,10 @@ def _host_for_replica(state: CampusState, job: Job, campus: Campus) -> Host | No
         if drawn := draw(state, lab.hosts, will_do):
             return max(drawn, key=lambda host: (host in lab.free, host.unbooked.free.disk))
     return None
+
+
+def _is_young(job: Job) -> bool:
+    return job.record.saved is None and bool(job.run.candidate or job.save.capture)
 
 
 def _must_save_at(job: Job, longest: float) -> float:
