@@ -290,3 +290,12 @@ def test_a_large_first_save_is_not_kept_waiting_for_minutes_by_later_small_ones(
     pool.submit(replace(LONG, size=2 * MIB, delta_size=2 * MIB), array=15, checkpoint_every=0.5)
     pool.run(20)
     pool.saved_job(replace(LONG, size=96 * MIB), 120, checkpoint_every=5.0)
+
+
+def test_a_lab_of_one_host_does_not_get_every_copy_that_waits_elsewhere():
+    plan = CampusPlan("north", labs=tuple(LabPlan(f"north-{lab}", 8 * MIB) for lab in "abc"))
+    annex = replace_desktop(grid("north", 4, 1)[3], slots=0, spare_disk=1 << 40)
+    pool = Pool((*grid("north", 3, 12), annex), (plan,))
+    jobs = crowd(pool, 36, checkpoint_every=600.0)
+    pool.until(lambda: all(pool.status(job).saved_checkpoint for job in jobs), 600)
+    assert sum(pool.machines[annex.name] in pool.holders(job) for job in jobs) < 12

@@ -132,11 +132,12 @@ class HolderPlacement:
         queue, taken = than.lab.link.inward, {host.lab for host in beside}
         taken.update(self._needlessly_alike(job, runner, beside))
         (labs,) = tiers_of_labs(self._state, job, runner, taken, Place.RUNNERS_POWER)
+        usual = self._usual_copies()
         sooner = [
             lab
             for lab in labs
             if (lab.link.inward.owed_bytes + 2 * job.size) / lab.link.inward.budget < queue.backlog_seconds
-            and not self._state.detector.may_be_off(lab)
+            and not (self._state.detector.may_be_off(lab) or _hoarded(lab, usual) > 0)
         ]
         tiers = ([lab] for lab in sorted(sooner, key=lambda lab: lab.link.inward.backlog_seconds))
 
@@ -203,11 +204,15 @@ class HolderPlacement:
         is_alike = lab.power is not None and any(lab.fails_with(host.lab) for host in beside)
         return is_alike or self._state.detector.may_be_off(lab)
 
+    def _usual_copies(self) -> float:
+        fleet = self._state.fleet
+        return fleet.writes.whole_copies.savers / max(1, sum([lab.in_touch for lab in fleet.home_labs]))
+
     def _losses_holding_in(self, job: Job, labs: list[Lab], beside: Sequence[Host]) -> Iterator[float]:
         """A restore redoes the work since the saved checkpoint, whose age the lab's links decide."""
         state, tuning, fleet = self._state, self._state.tuning, self._state.fleet
         weight, (wear, overuse) = _weight(job), self._prices_of_writes(job)
-        usual = fleet.writes.whole_copies.savers / max(1, sum([lab.in_touch for lab in fleet.home_labs]))
+        usual = self._usual_copies()
         for lab in labs:
             link, hosts, copies = lab.link, lab.in_touch or 1, lab.copies.weight
             age = (
@@ -218,8 +223,7 @@ class HolderPlacement:
             age += overuse * (copies / link.inward.budget / tuning.spare_share) ** 3
             loss = tuning.power_off_loss_seconds * self._may_go_too(lab, beside)
             loss += tuning.erased_copy_seconds * lab.is_frail
-            # A small lab's link is the least loaded, however many copies each of its hosts has.
-            if (hoarded := lab.copies.savers / hosts / (usual + FEW_COPIES) - BUSIEST_HOST) > 0:
+            if (hoarded := _hoarded(lab, usual)) > 0:
                 loss += tuning.hoarding_loss_seconds * hoarded
             if lab.campus != fleet.campus:
                 age += self._age_behind(weight, lab.uplink.inward)
@@ -320,6 +324,11 @@ def wants_spare(job: Job, runner: Host, tuning: Tuning) -> bool:
     """Whether a whole copy takes long, and a delta is a small part of it."""
     is_slow = job.size / runner.links[0].outward.budget > tuning.spare_from_seconds
     return is_slow and 0 < job.pace.delta.size < job.size / 3
+
+
+def _hoarded(lab: Lab, usual: float) -> float:
+    """A small lab's link is the least loaded, however many copies each of its hosts has."""
+    return lab.copies.savers / (lab.in_touch or 1) / (usual + FEW_COPIES) - BUSIEST_HOST
 
 
 def _weight(job: Job) -> float:
