@@ -11,7 +11,7 @@ from tests.site.test_site_drains import drain
 from tests.site.test_site_futile_work import north
 from tests.site.test_site_moves_into_memory import ask_to_move
 from tidepool.model.fleet import CampusPlan, LabPlan
-from tidepool.model.site_messages import Claim
+from tidepool.model.site_messages import Claim, Save
 from tidepool.policy.freshness import Freshness
 from tidepool.site.job import Run
 from tidepool.site.state import CampusState
@@ -71,7 +71,8 @@ def test_a_job_whose_every_save_is_slow_still_moves():
     assert Freshness().accepts(100, sending_seconds=90)
 
 
-def test_a_move_sends_its_whole_copy_ahead_and_leaves_from_a_later_save():
+def far_from_any_copy():
+    """Links are thin, and the job's holders have no slots."""
     thin = tuple(LabPlan(f"north-{lab}", link=MIB) for lab in "abcd")
     pool = Pool(grid("north", 4, 1), (CampusPlan("north", labs=thin),), imitates_snapshots=True)
     job = pool.saved_job(replace(LONG, size=16 * MIB, delta_size=MIB // 16), 600, checkpoint_every=None)
@@ -82,6 +83,11 @@ def test_a_move_sends_its_whole_copy_ahead_and_leaves_from_a_later_save():
         machine.kill()
         machine.start()
     pool.run(60)
+    return pool, job, holders
+
+
+def test_a_move_sends_its_whole_copy_ahead_and_leaves_from_a_later_save():
+    pool, job, holders = far_from_any_copy()
     drain(pool, pool.runner(job).node)
     assert steps_lost(pool, job) < 10
     assert pool.runner(job) not in holders
@@ -120,3 +126,19 @@ def test_a_capture_that_seems_to_precede_its_order_is_not_taken_again(monkeypatc
     drain(pool, pool.runner(job).node)
     pool.until(lambda: len(pool.starts(job)) == 2)
     assert pool.starts(job)[1].origin.number == number + 1
+
+
+def test_a_moves_last_changes_reach_its_next_host_by_the_commit(monkeypatch):
+    def note(state, job, action):
+        if isinstance(action, Save) and (target := job.run.move_target) and target.has_base(job.id):
+            has_left = target in north(pool)._transfers.of(job)
+            last.append((has_left or target.has_copy(job.id, action.proposal.checkpoint), target.name))
+            assert target.name not in action.holders
+        change(state, job, action)
+
+    last, change = [], CampusState.change
+    pool, job, _ = far_from_any_copy()
+    monkeypatch.setattr(CampusState, "change", note)
+    drain(pool, pool.runner(job).node)
+    assert steps_lost(pool, job) < 10
+    assert last == [(True, pool.starts(job)[1].machine.node)]

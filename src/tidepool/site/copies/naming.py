@@ -22,6 +22,7 @@ class Naming:
         """Ask the ledger to save the capture. False until hosts in two labs have vouched for it."""
         state, proposal, now = self._state, capture.proposal, self._state.clock.now
         vouched = counted(job, _unless_emptied(job, state.holders(job, proposal.checkpoint)), runner)
+        vouched = [host for host in vouched if host is not job.run.move_target or host in job.save.holders]
         trial = job.trial
         adopts = trial.placement.ticket if trial and job.run.may_be_adopted else None
         # A silent runner's draft is saved meanwhile, which takes nothing from it or from the trial.

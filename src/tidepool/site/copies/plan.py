@@ -26,7 +26,7 @@ from tidepool.site.state import CampusState
 class Role(Enum):
     HOLDER = auto()  # one of the two that make a checkpoint saved
     DRAFT = auto()
-    ORIGIN = auto()  # a draft, on the host that is to go on from it
+    ORIGIN = auto()  # a draft or a move's last capture, on the host that is to go on from it
     SPARE = auto()
     REPLICA = auto()
     SURPLUS = auto()
@@ -61,6 +61,12 @@ def wanted_copies(
         plan.append(_draft(state, job, save.capture, save.draft_peer))
     if save.capture and runner and save.phase is SavePhase.REPLICATING and not save.is_at_gate:
         plan += _holders_of_capture(state, job, save.capture, runner)
+        target = job.run.move_target if job.run.move_after is not None else None
+        if target and target not in save.holders and job.is_followed_by(target, saved):
+            # The job repeats what it does until this has arrived, so it does not wait for the commit.
+            plan.append(
+                Wanted(Role.ORIGIN, save.capture.proposal.checkpoint, target, Medium.DISK, Priority.REPAIR)
+            )
     if saved and not save.to_be_saved:
         if (found := state.holders(job, saved)) and not state.detector.is_in_grace():
             need = _need_of_repair(state, job, counted(job, found, runner))
