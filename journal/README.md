@@ -32,6 +32,7 @@ These are records of their time. [The manual](../README.md#the-manual) describes
 | | [uplinks](uplinks.md) | How the vaults share the uplinks with checkpoints |
 | | [link-scheduler](link-scheduler.md) | Which transfer goes first, and what each rule gains |
 | | [one-rate](one-rate.md) | Quick transfers keep their rate, and another campus queues a booking |
+| | [waiting-is-free](waiting-is-free.md) | Gates for first saves and moves, a move's copy sent ahead, and three looks a save |
 | | [relays](relays.md), [slow-peers](slow-peers.md) | NAT and firewalls; slow holders and dead connections |
 | | [failover](failover.md) | Where the five seconds after a machine's death go |
 | | [failover-at-scale](failover-at-scale.md) | The same with 32,000 jobs: each step's CPU, and the rush that a new controller caused |

@@ -11,7 +11,7 @@
 | Change | Where |
 |---|---|
 | **A gate for first saves.** Twelve of one size may queue for a lab's link, or 3 s of it, and more for a long queue. The others have no holders and no transfer. Each has a draft in its lab, which is renewed at the interval of a saved job. | `site/copies/gates.py` |
-| **A move sends its whole copy ahead.** If the save is then more than 2 s older than its changes' way explains, the job is saved again, and only the changes follow. The 2 s double each time. | `site/reconcile/moves.py` |
+| **A move sends its whole copy ahead.** If the save is then more than 2 s older than its changes' way explains, the job is saved again, and only the changes follow, beside those for the holders. The 2 s double each time. | `site/reconcile/moves.py` |
 | **Jobs on shared cores take their slots at once, and pass a gate.** Until then they run and save as usual, and a restore may take the slot. Had they waited without a slot, new jobs would have filled the lab. | `site/reconcile/departures.py` |
 | **Three looks a save.** A brief delta's second hop is queued with its first. The first holder's report and the runner's acknowledgement get no look. A look replaces the job's timer, where a stale one used to fire. | `site/copies/routine.py` |
 | **One work loop.** The backlog went. A campus that is behind ends its turn after 16 jobs that can wait. | `site/campus.py`, `site/agenda.py` |
@@ -26,6 +26,7 @@ Simulated by `drills.bench.busy_controller --slowdown 3`, on a busy machine. Its
 | Moves | 42, 42 to 42, 43 | 45,900 to 46,900 | | 3,570 to 3,710 | 5,600; 79 to **130; 2** | 7.8, 7.6 to 6.7, 6.8 |
 | Three looks | 43, 42 to **38, 39** | 42,600 to 36,500 | | | | 7.2, 7.1 to 7.2, 7.0 |
 
+Sending a move's last changes before their commit later halved its 130 s, in one run.
 The gate halved the busiest minute, from 29% to 15%. It made first saves no quicker, since the links were full already: the last 1% ended at 172 s either way.
 
 | With the backlog; without it | Seed 1 | Seed 2 |
@@ -36,7 +37,7 @@ The gate halved the busiest minute, from 29% to 15%. It made first saves no quic
 
 In `drills.bench.takeover` with 22,000 jobs, the slowest save after a failover took 5.0 s with it and 4.9 without, side by side. Without the early end of a turn it took 5.9, beside 4.2.
 
-Seven hours of the teaching week's twin lost 3.00, 1.83 and 1.96% on seeds 140101 to 140103, with the other speed work of that day. Before it they lost 2.93, 2.13 and 2.18. On the way, the first seed also gave 3.04 and 2.86, so a tenth or two is noise. 0.6.0 lost 2.70, 1.97 and 2.21.
+Seven hours of the teaching week's twin lost 3.00, 1.89 and 2.24% on seeds 140101 to 140103, at bfaa449e, which has the other speed work too. Before it they lost 2.93, 2.13 and 2.18. Commits in between gave 3.04 and 2.86, 1.83, and 1.96, so up to three tenths is noise. 0.6.0 lost 2.70, 1.97 and 2.21. The first seed's rise is in waits for links and slots, after the reboot and the classes. Its cause was not found.
 
 ## What failed
 
@@ -59,5 +60,7 @@ Seven hours of the teaching week's twin lost 3.00, 1.83 and 1.96% on seeds 14010
 
 ## What stands in the way
 
+In [the fourth real run](where-the-time-goes.md), at 5399bbf5, nine tenths of the first saves were done by 227 s and the last by 294. Moves repeated a median of 14.5 s: about 7 for the save, 6 for its way to the next host, and 3 for the restore. That run lacked the change that overlaps the first two.
+
 **The biggest lab's link.** The table's limit of 116 s spreads all copies over all labs. But each first save must leave its own lab, and a tenth of the jobs run in one. With a lab of 210 hosts on that link of 1 Gbit/s, first saves and their deltas kept it 99% booked, and left at 4.9 a second.
-At that rate its 2,000 jobs need 400 s (calculated), whatever the controller does. Only placing fewer new jobs there would reach 230 s.
+At that rate 230 s are enough for about 1,100 jobs of 10 MB, whatever the controller does. Only placing fewer new jobs there would help.
