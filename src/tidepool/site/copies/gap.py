@@ -43,6 +43,9 @@ class Gap:
             return [host for host in state.sources(job, copy.checkpoint) if host is state.runner_of(job)]
         is_saved = copy.checkpoint == job.record.checkpoint
         have = state.holders(job, copy.checkpoint) if is_saved else state.sources(job, copy.checkpoint)
+        if copy.role is Role.NEXT_RUNNER:  # the runner may drop its capture at the commit
+            near = have + self._transfers.receivers(job, copy.checkpoint)
+            return [host for host in near if host in job.save.holders]
         return have + self._transfers.receivers(job, copy.checkpoint) if copy.role is Role.HOLDER else have
 
     def _bring(self, job: Job, copy: Wanted, sources: list[Host], capture: Capture | None) -> bool:

@@ -26,7 +26,8 @@ from tidepool.site.state import CampusState
 class Role(Enum):
     HOLDER = auto()  # one of the two that make a checkpoint saved
     DRAFT = auto()
-    ORIGIN = auto()  # a draft or a move's last capture, on the host that is to go on from it
+    ORIGIN = auto()  # a draft, on the host that is to go on from it
+    NEXT_RUNNER = auto()  # a move's last capture
     SPARE = auto()
     REPLICA = auto()
     SURPLUS = auto()
@@ -65,7 +66,9 @@ def wanted_copies(
         if target and target not in save.holders and job.is_followed_by(target, saved):
             # The job repeats what it does until this has arrived, so it does not wait for the commit.
             plan.append(
-                Wanted(Role.ORIGIN, save.capture.proposal.checkpoint, target, Medium.DISK, Priority.REPAIR)
+                Wanted(
+                    Role.NEXT_RUNNER, save.capture.proposal.checkpoint, target, Medium.DISK, Priority.REPAIR
+                )
             )
     if saved and not save.to_be_saved:
         if (found := state.holders(job, saved)) and not state.detector.is_in_grace():
