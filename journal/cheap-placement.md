@@ -93,6 +93,16 @@ The benchmark's lost jobs on its biggest campus, by the phases that they went th
 The power-off's slowest jobs take 136 s, from 67, with an instant controller. Some 55 of them book a slot on a campus whose uplink carries one copy every 3 s, mostly before their lab's last host is missed.
 They do not come back to share cores, which the scores take to cost about as much. Which change made that tail longer was not traced.
 
+**On real hosts half of that link was booked and idle.** In the fourth run at full size 250 restores queued for it, and 1.7 a second arrived where it could carry 5. Each had the rate to last 0.4 s, and took 1.1.
+So a quick restore in a queue of over 8 s of restores is now stretched to 4 s, and more go at once. This has not yet run on real hosts. Simulated, for the class's jobs on lab links of 1 Gbit/s, on seed 1:
+
+| Median; last, s | Not stretched | To 2 s | To 4 s |
+|---|---|---|---|
+| A transfer's fixed cost is 0.6 s | 50; 98 | 39; 74 | 35; 70 |
+| It is the simulator's usual 0.03 s | 30; 58 | 29; 56 | 29; 56 |
+
+On links of 330 Mbit/s it gained nothing: 75, 81 and 71 jobs got through on seed 2, and 89 and 77 in the first two columns on seed 1. The first restores of such a queue start up to 4 s later.
+
 The free slots are there since that lab has six times the hosts of another behind the same link, so its jobs' saves are the rarest. Two ways round were not taken:
 
 - **Keeping slots free in the small labs** puts half as many jobs again in the large one, where a power-off finds them. It was not run. First saves already wait for that lab's link, and would gain from the opposite.

@@ -108,3 +108,16 @@ def test_a_quick_spare_copy_starts_only_where_nothing_else_waits_and_then_keeps_
     rate = spare.rate
     lab.start(200)
     assert spare.rate == rate > 0
+
+
+def test_restores_in_a_long_queue_of_their_like_go_many_at_once():
+    """A grant lies unused while hosts connect, sync and report."""
+    lab = QuickLab()
+    saves = [lab.start(20) for _ in range(100)]
+    lab.end(saves[0])
+    first = lab.start(20, Priority.RESTORE)
+    assert first.rate >= 50 * MB
+    others = [lab.start(20, Priority.RESTORE) for _ in range(60)]
+    for flow in (*saves[1:], first, *(each for each in others if each.rate)):
+        lab.end(flow)
+    assert sum(flow.rate > 0 and not flow.is_suspended for flow in others) >= 10

@@ -43,6 +43,7 @@ OUTGROWN = 1.25  # times the budget by which a fixed rate was given
 TICK_SECONDS = 2.0
 MOST_RISEN = 2  # bands, which leaves a first save behind a restore of its size
 PATIENT_TICKS = 2  # for which a quick transfer may keep its rate, or be first in a queue and take no other's
+QUEUED_RESTORE_SECONDS = 4.0  # that a quick restore is stretched to, in twice as long a queue of restores
 
 OVERDUE: Band = (-1 << 9, 0)
 SPENT: Band = (1 << 9, 0)  # behind all that something waits for
@@ -166,6 +167,7 @@ class LinkScheduler:
         self._changed: dict[Flow, None] = {}
         self._preemptions: dict[Flow, int] = {}
         self._keeping: dict[Flow, int] = {}  # those that are not raised, and until which tick
+        self._restores: defaultdict[Link, set[Flow]] = defaultdict(set)  # quick ones, moving or not
         self._ticks = 0
         self._numbers = count()
 
@@ -182,6 +184,7 @@ class LinkScheduler:
         if priority is not flow.priority:
             self._keeping.pop(flow, None)
         flow.priority, flow.size = priority, size
+        self._list_restore(flow)
         if priority is Priority.SPARE:
             level = 1 << 10
         else:
@@ -225,9 +228,15 @@ class LinkScheduler:
 
     def close(self, flow: Flow) -> None:
         flow.on_change = None
+        self._list_restore(flow)
         self._release(flow)
         for link in flow.links:
             link.owed_bytes -= flow.owed
+
+    def _list_restore(self, flow: Flow) -> None:
+        is_listed = flow.priority is Priority.RESTORE and flow.is_quick and flow.on_change is not None
+        for link in flow.route:
+            (self._restores[link].add if is_listed else self._restores[link].discard)(flow)
 
     def _release(self, flow: Flow) -> None:
         flow.is_suspended = True
@@ -421,8 +430,11 @@ class LinkScheduler:
     def _least_seconds(self, flow: Flow) -> float:
         """A grant lies unused while the hosts connect, sync and report. In a queue, slow ones waste less."""
         tuning = self._tuning
-        if flow.priority is Priority.RESTORE:
-            return tuning.shortest_transfer_seconds
+        if flow.priority is Priority.RESTORE:  # which goes ahead of all but its like
+            links = flow.route if flow.is_quick else ()
+            queue = max((flow.size * len(self._restores[link]) / link.budget for link in links), default=0.0)
+            is_long = queue > 2 * QUEUED_RESTORE_SECONDS
+            return QUEUED_RESTORE_SECONDS if is_long else tuning.shortest_transfer_seconds
         queue = max(((link.owed_bytes - flow.owed) / link.budget for link in flow.links), default=0.0)
         return max(tuning.shortest_transfer_seconds, min(queue, tuning.brief_seconds))
 
