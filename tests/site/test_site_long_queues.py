@@ -12,7 +12,7 @@ from tests.site.test_site_turns import STORES
 from tidepool.model.fleet import HostState, disk_to_start
 from tidepool.model.process_limits import ProcessLimits
 from tidepool.site.fleet import Host, left_of
-from tidepool.site.job import Job
+from tidepool.site.job import Job, RunPhase
 from tidepool.site.placement.holders import HolderPlacement
 from tidepool.site.placement.runners import RunnerPlacement
 from tidepool.site.reconcile import queue as slot_queue
@@ -183,3 +183,23 @@ def test_a_host_where_a_job_has_failed_does_not_win_its_lab_by_having_more_cores
     assert placement.runner(job, [], 0.0, lambda host: False) is wide
     monkeypatch.setattr(state.health, "failed_on", lambda job: [wide])
     assert placement.runner(job, [], 0.0, lambda host: False) is narrow
+
+
+def test_jobs_that_cross_to_another_campus_are_not_looked_at_for_each_word_of_a_free_host(monkeypatch):
+    pool = Pool((*grid("north", 3, 1), *grid("south", 1, 1)))
+    jobs = [pool.saved_job() for _ in range(2)]
+    campus = north(pool)
+    state, offers = campus.state, []
+    job = next(state.jobs[each] for each in jobs if each in state.jobs)
+    free = next(host for lab in state.fleet.home_labs for host in lab.free)
+    state.fleet.other_campuses["south"].expects[job.id] = MIB
+    monkeypatch.setattr(campus._reconciler.queue, "offer_slots", lambda _, crossing: offers.append(crossing))
+
+    def offered(phase, freed=()):
+        job.run.phase, state.freed, state.has_free_slot = phase, dict.fromkeys(freed), True
+        campus._offer_slots(bool)
+        return job in offers[-1]
+
+    state.clock.now += 1
+    assert [offered(RunPhase.PREPARING) for _ in range(3)] == [True, False, False]
+    assert offered(RunPhase.PREPARING, [free]) and not offered(RunPhase.MOVING, [free])
