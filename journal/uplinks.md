@@ -177,3 +177,29 @@ Forty inputs of 1 MiB, three campuses at 16 Mbit/s, from the first `join` until 
 | And passed on | 95, 94, 86 |
 
 The source sent 0.64 MB/s, so one copy needs 66 s. In a traced run it sent 20 blobs for 16, as some were on their way from both sides. Two new brokers on one campus were not measured.
+
+## A vault that is held back
+
+While checkpoints filled an uplink, the vaults had a twentieth of it, though jobs stood still for what they carried. In a simulated burst of 20,000 jobs, thousands waited 30 s for 64 KB of inputs.
+
+**A vault now says on which ways it is holding a transfer back.** After half a second of that, the leader has the campus's controller book a quarter of the budget, as for a ledger's catch-up. The vault may use it half a second later, and the booking ends a second after its last wait.
+
+| Option | Verdict |
+|---|---|
+| Book the rate of each campus's results | [Dropped](bugs/423-waits-seen-once.md#attempt-at-the-way-in): an unused booking made a restore nine times slower |
+| A higher floor | Saves would lose it all day |
+| Book whenever a vault uses the way | A small upload every second would keep a quarter idle |
+| All that the vault asks | A booking goes ahead of restores, and other bands' floors leave it only half of a link |
+| **A quarter, while it waits** | Chosen. With the brokers' other bookings it stays within two fifths. |
+
+`uplinks-saves`, real, with capped links. Jobs fetch 500 KB each over an uplink of 40 Mbit/s that saves fill:
+
+| Seed | From submitting to starting on that campus, median s: before; after | Busiest 10 s | Lost time |
+|---|---|---|---|
+| 1 | 9.3; 7.1 | 93%; 92% | 18%; 14% |
+| 2 | 37.5; 6.8 | 95%; 92% | 19%; 18% |
+| 3 | Not run; 3.9 | 91% | 16% |
+
+Where the heavy jobs land differs between runs of one seed. In the first row they made 69 saves before and 28 after, so only the second compares like with like, at 27 and 28.
+
+**The price.** While a vault waits, saves and restores across that uplink lose about a quarter of it, even to a vault that is only being filled. The simulated week was not run again.

@@ -11,7 +11,7 @@ from drills.simulator.streams import Load, Stream
 from drills.simulator.wires import Wire, Wires
 from tidepool.broker.core.placement.uplinks import ASK_SECONDS, Shares, Way
 
-Ask: TypeAlias = Callable[[str, tuple[Way, ...]], Shares]
+Ask: TypeAlias = Callable[[str, tuple[Way, ...], tuple[Way, ...]], Shares]
 Done: TypeAlias = Callable[[], object]
 
 
@@ -27,6 +27,7 @@ class Vault:
         self._flows: dict[Flow, None] = {}
         self._rates: dict[Way, int] = {}
         self._claimed: tuple[Way, ...] = ()
+        self._full: set[Way] = set()
         self._is_asking = False
 
     def flow(self, host: str, size: int, arrived: Done, *, inward: bool) -> "Flow":
@@ -63,7 +64,8 @@ class Vault:
     def _claim(self) -> bool:
         """Whether its shares have changed."""
         self._claimed = tuple({way: None for flow in self._flows for way in flow.ways})
-        before, self._rates = self._rates, dict(self._ask(self.name, self._claimed).rates)
+        waiting = tuple(way for way in self._claimed if way in self._full)
+        before, self._rates = self._rates, dict(self._ask(self.name, self._claimed, waiting).rates)
         return any(before.get(way) != self._rates[way] for way in self._claimed)
 
     def _divide(self) -> None:
@@ -80,6 +82,7 @@ class Vault:
                 left[way] -= rate
                 users[way] -= 1
             flow.allow(rate)
+        self._full = {way for way in users if left[way] < 1}
 
 
 class Flow:

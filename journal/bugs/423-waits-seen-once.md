@@ -1,6 +1,6 @@
 # 423: several waits without an end, seen once or read in the code
 
-State: fixed, but for results on another broker's way in.
+State: fixed, but results get only three tenths of another broker's way in.
 
 **Found by** reading the code, and single runs. Each of the six was reproduced before it was fixed.
 
@@ -38,3 +38,5 @@ But such a reservation goes ahead of all else, and the far controller cannot see
 A booking with a rank there needs a new message between controllers, which was not built.
 
 [Queued bookings](../one-rate.md) do not help as they are. They name a host on the far campus and end with its transfer, and a copy between vaults has neither.
+
+**A vault that is held back now [books a quarter](../uplinks.md#a-vault-that-is-held-back),** and so has three tenths where it had a twentieth. Its own wait shows that the booking is used. Results still have no rank there, so the expected failure stays.

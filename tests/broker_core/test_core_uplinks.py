@@ -3,7 +3,7 @@
 import pytest
 
 from tests.broker_core.harness import Pool
-from tidepool.broker.core.placement.uplinks import CATCH_UP_LEASE_SECONDS, CLAIM_SECONDS, Way
+from tidepool.broker.core.placement.uplinks import ASK_SECONDS, CATCH_UP_LEASE_SECONDS, CLAIM_SECONDS, Way
 from tidepool.model.fleet import CampusPlan
 from tidepool.model.site_messages import Load
 from tidepool.model.views import Member, Role
@@ -38,6 +38,42 @@ def test_vaults_halve_a_way_only_while_both_use_it(pool):
 def test_vaults_make_way_for_checkpoints_but_never_stop(pool):
     pool.say("north", Load(0, 0, 0, {}, uplink_granted=(900, 300)))
     assert rates(pool, "one", OUT, IN) == (50, 500)
+
+
+def held_back(pool, asks):
+    """Returns the vault's rate out of north, and what north's controller keeps free, after so many asks."""
+    for _ in range(asks):
+        pool.wait(ASK_SECONDS)
+        rate = dict(pool.core.uplinks.share("one", (OUT,), (OUT,)).rates)[OUT]
+        pool.flush()
+    return rate, kept_free(pool)
+
+
+def kept_free(pool):
+    return next(each.reserved for each in pool.roster.postings if each.campus == "north")
+
+
+def test_a_vault_that_checkpoints_hold_back_gets_a_booking_and_uses_it_only_once_that_is_known(pool):
+    pool.say("north", Load(0, 0, 0, {}, uplink_granted=(900, 900)))
+    assert held_back(pool, 2) == (50, (0, 0))
+    assert held_back(pool, 1) == (50, (250, 0))
+    assert held_back(pool, 2) == held_back(pool, 20) == (300, (250, 0))
+    pool.wait(CLAIM_SECONDS)
+    assert (rates(pool, "one", OUT), kept_free(pool)) == ((50, 50), (0, 0))
+
+
+def test_a_vault_that_fills_an_uplink_by_itself_keeps_no_booking(pool):
+    assert held_back(pool, 8) == (800, (0, 0))
+    pool.say("north", Load(0, 0, 0, {}, uplink_granted=(900, 0)))
+    assert held_back(pool, 8) == (300, (250, 0))
+    pool.say("north", Load(0, 0, 0, {}, uplink_granted=(300, 0)))  # which is only the booking
+    assert held_back(pool, 8)[1] == (0, 0)
+
+
+def test_a_vault_books_nothing_beside_a_ledgers_catch_up(pool):
+    pool.say("north", Load(0, 0, 0, {}, uplink_granted=(900, 0)))
+    pool.core.uplinks.book_catch_up("two")
+    assert held_back(pool, 8) == (50, (500, 0))
 
 
 def test_a_ledger_s_catch_up_is_booked_at_both_ends_until_it_is_no_longer_renewed(pool):

@@ -236,6 +236,27 @@ def test_saves_that_fill_an_uplink_make_way_for_results():
     assert rate > left_for_vaults(plans[0], 0) / 4
 
 
+def test_a_vault_that_saves_hold_back_gets_three_tenths_of_the_far_uplink():
+    plans = (CampusPlan("north", uplink=8 * MIB),)
+    pool = Pool((*grid("north", 1, 2), *grid("south", 2, 2)), plans)
+    pool.leader.members.add(Member("broker4", Role.BROKER, "south", address="broker3"))
+    job = pool.submit(replace(LONG, size=400 * MIB), campuses=("north", "south"))
+    pool.until_state(job, "running")
+    link = pool.controllers["north-site"].core._campuses["north"].state.fleet.uplink
+    pool.until(lambda: max(link.outward.granted, link.inward.granted) > 0.9 * link.outward.budget)
+    way = Way("north", inward=link.inward.granted > link.outward.granted)
+    links, full = (
+        pool.controllers["north-site"].core._campuses["north"].state.links,
+        link.inward if way.inward else link.outward,
+    )
+    for _ in range(8):
+        pool.run(0.25)
+        rate = dict(pool.call(lambda core: core.uplinks.share("broker4", (way,), (way,))).rates)[way]
+    saves = sum(flow.rate for flow in links.moving(full) if flow.size)
+    budget = plans[0].uplink * plans[0].share
+    assert rate > 0.23 * budget and saves > 0.4 * budget and rate + saves <= 0.95 * budget
+
+
 def test_a_thin_lab_keeps_room_for_its_hosts_messages():
     """Four hosts whose jobs save every second were seen to send 21 kB/s, beside 2% in headers."""
     plan = CampusPlan("north", labs=(LabPlan("north-a", 500_000),))

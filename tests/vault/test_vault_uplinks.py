@@ -223,7 +223,7 @@ async def test_a_vault_that_has_just_started_waits_for_its_shares_but_not_for_ev
     monkeypatch.setattr(uplinks, "FIRST_SHARES_SECONDS", 60 if is_told else 0.1)
     links, answer = uplinks.Uplinks("b1"), asyncio.Future()
     asking = asyncio.create_task(
-        links.keep_shares(lambda using: answer if not answer.done() else asyncio.Future())
+        links.keep_shares(lambda using, waiting: answer if not answer.done() else asyncio.Future())
     )
     await asyncio.sleep(0)
     body = links.body_for("b2", DATA)
@@ -241,7 +241,7 @@ async def test_a_broker_that_has_just_joined_is_sent_nothing_unpaced(gate, monke
     monkeypatch.setattr(uplinks, "IDLE_ASK_SECONDS", 3600)
     links, campuses = uplinks.Uplinks("b1"), {"b1": "north"}
 
-    async def shares(using):
+    async def shares(using, waiting):
         return Shares(tuple((way, n) for n, way in enumerate(WAYS)), dict(campuses))
 
     asking = asyncio.create_task(links.keep_shares(shares))
@@ -251,6 +251,26 @@ async def test_a_broker_that_has_just_joined_is_sent_nothing_unpaced(gate, monke
     assert b"".join([piece async for piece in links.body_for("b2", DATA)]) == DATA
     assert gate.megabytes == {Way("north", False): 1, Way("south", True): 1}
     asking.cancel()
+
+
+async def test_a_vault_says_on_which_way_it_is_holding_a_transfer_back():
+    links, told = uplinks.Uplinks("b1"), asyncio.Queue()
+
+    async def shares(using, waiting):
+        told.put_nowait(waiting)
+        rates = tuple((way, 1 if way == Way("south", True) else 1 << 30) for way in WAYS)
+        return Shares(rates, {"b1": "north"})
+
+    asking = asyncio.create_task(links.keep_shares(shares))
+    assert await told.get() == ()
+    await links.send("south", 1 << 16)
+    sending = asyncio.create_task(links.send("south", 1 << 16))
+    async with asyncio.timeout(30):
+        while not (waiting := await told.get()):
+            pass
+    assert waiting == (Way("south", True),)
+    asking.cancel()
+    sending.cancel()
 
 
 async def test_a_follower_gets_its_shares_from_the_leader(three):

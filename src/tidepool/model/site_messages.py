@@ -337,7 +337,7 @@ class ControllerAssignment(Message, frozen=True, tag="Posting"):
     yours: bool
     deputy: Address | None = field(default=None, name="standby")  # the controller that would be given it next
     brokers: tuple[Address, ...] = ()  # those that stand on the campus
-    reserved: tuple[int, int] = (0, 0)  # of its uplink, out and in, for brokers' catching up and forwarding
+    reserved: tuple[int, int] = (0, 0)  # of its uplink, out and in, for what brokers and their vaults send
     relay_on: CampusName | None = None  # where its controller stands, if that is connected and has a relay
     is_forwarded: bool = False  # that controller's port, so the campus where it stands is behind NAT
 

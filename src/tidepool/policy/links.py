@@ -12,6 +12,7 @@ from tidepool.policy.tuning import (
     MESSAGES_RATE,
     MESSAGES_SHARES,
     PAYLOAD_SHARE,
+    VAULTS_BOOKED_SHARE,
     VAULTS_LEAST_SHARE,
     VAULTS_SHARE,
 )
@@ -103,10 +104,16 @@ def books_messages(plan: CampusPlan) -> bool:
     return not plan.links_brokers and plan.uplink * plan.share * MESSAGES_SHARES[1] < MESSAGES_RATE
 
 
-def left_for_vaults(plan: CampusPlan, granted: float) -> float:
-    """Of one direction of that campus's uplink, while checkpoints are granted that rate on it."""
+def left_for_vaults(plan: CampusPlan, granted: float, booked: float = 0.0) -> float:
+    """Of one direction of that campus's uplink, while that rate is granted on it, `booked` included."""
     budget = _without_messages(plan)
-    return max(budget * VAULTS_SHARE - granted, budget * VAULTS_LEAST_SHARE)
+    return max(budget * VAULTS_SHARE - granted, budget * VAULTS_LEAST_SHARE + min(booked, granted))
+
+
+def rate_for_vaults(plan: CampusPlan, granted: float, reserved: float) -> int:
+    """To book while they are held back. With what else is `reserved`, it is no more than a restore gets."""
+    rate = max(0, int(min(VAULTS_BOOKED_SHARE * _without_messages(plan), rate_for_ledger(plan) - reserved)))
+    return rate if left_for_vaults(plan, granted) < left_for_vaults(plan, granted + rate, rate) else 0
 
 
 def rate_for_ledger(plan: CampusPlan) -> int:

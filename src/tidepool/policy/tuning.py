@@ -6,6 +6,7 @@ from msgspec import Struct
 PAYLOAD_SHARE = 0.9  # is granted; the rest is for headers, acknowledgements, beats and output
 VAULTS_SHARE = 0.8  # of an uplink, with checkpoints; the rest is for headers, bursts and late news
 VAULTS_LEAST_SHARE = 0.05  # their floor, out of what is never granted
+VAULTS_BOOKED_SHARE = 0.25  # besides, while they are held back by checkpoints
 LEDGER_SHARE = 0.4  # of the thinnest uplink that has a broker, while one of them catches up
 # Messages must not wait, so a thin link sets their bytes aside before it grants any. See journal/uplinks.md.
 MESSAGES_RATE = 600e3  # bytes a second, on an uplink between brokers

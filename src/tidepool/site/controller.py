@@ -9,6 +9,8 @@ from math import inf
 from random import Random
 from typing import NamedTuple, TypeAlias
 
+from msgspec.structs import replace
+
 from tidepool.model.fleet import HostInfo, HostState
 from tidepool.model.host_messages import (
     IDLE_BEAT_SECONDS,
@@ -394,7 +396,8 @@ class ControllerCore:
         replaced -= {(p.campus, p.generation) for p in roster.postings}
         for (other, _), campus in product(sorted(replaced), self._campuses.values()):
             campus.controller_replaced(other, now)
-        for campus in self._campuses.values():
+        is_of_rates = roster != self._roster and _without_rates(roster) == _without_rates(self._roster)
+        for campus in () if is_of_rates else self._campuses.values():
             campus.roster_changed()
         self._was_away &= self._orphaned_at is None  # or this may have waited in the socket
         self._roster, self._orphaned_at = roster, None
@@ -518,6 +521,10 @@ class ControllerCore:
 
 def _deputies(roster: Roster) -> dict[CampusName, Address]:
     return {each.campus: each.deputy for each in roster.postings if each.yours and each.deputy}
+
+
+def _without_rates(roster: Roster) -> Roster:
+    return replace(roster, postings=tuple(replace(each, reserved=(0, 0)) for each in roster.postings))
 
 
 def _told_to_hosts(roster: Roster) -> tuple[object, ...]:

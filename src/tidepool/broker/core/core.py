@@ -267,6 +267,7 @@ class BrokerCore:
             self._do("assigning campuses", self._assignments.review)
             self._do("passing on hosts' lines", self.sites.bulletin.tick)
             self._do("reviewing the queue", self._dispatcher.tick)
+            self._do("dividing uplinks", self.uplinks.tick)
             self._do("waking hosts", self._waker.tick)
             self._do("expiring uploads", self.storage.expire_pins)
             self._do("ageing lost jobs", self.storage.count_lost_hours)

@@ -110,9 +110,9 @@ class LeaderClient:
                 raise _no_leader()
             return await self._ask_any(question)
 
-    async def shares(self, using: tuple[Way, ...]) -> Shares:
+    async def shares(self, using: tuple[Way, ...], waiting: tuple[Way, ...] = ()) -> Shares:
         """It takes no turn and is not repeated, since its caller soon asks again."""
-        ways = self._ways_to_ask(ShareUplinks(self._peers.me, using))
+        ways = self._ways_to_ask(ShareUplinks(self._peers.me, using, waiting))
         with suppress(TimeoutError):
             async with asyncio.timeout(ASK_SECONDS):
                 if shares := (await first_success(ways.values(), TRUST_SECONDS)).shares:

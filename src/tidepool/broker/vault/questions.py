@@ -288,9 +288,10 @@ class AskVerdicts(_Question, frozen=True, tag="Fates"):
 class ShareUplinks(_Question, frozen=True):
     broker: str
     using: tuple[Way, ...]
+    waiting: tuple[Way, ...] = ()  # those of them on which it is holding a transfer back
 
     def put_to(self, core: BrokerCore) -> Answer:
-        return Answer(shares=core.uplinks.share(self.broker, self.using))
+        return Answer(shares=core.uplinks.share(self.broker, self.using, self.waiting))
 
 
 class BookCatchUp(_Question, frozen=True):

@@ -88,14 +88,17 @@ class Uplinks:
             for pacer in (self._lanes[way].pacer for way in ways):
                 pacer.charge(max(0, size - int(pacer.rate * HARMLESS_BURST_SECONDS)))
 
-    async def keep_shares(self, ask: Callable[[tuple[Way, ...]], Awaitable[Shares]]) -> NoReturn:
+    async def keep_shares(
+        self, ask: Callable[[tuple[Way, ...], tuple[Way, ...]], Awaitable[Shares]]
+    ) -> NoReturn:
         self._begin()
         while True:
             self._unclaimed.clear()
-            self._claimed = self._used | {way for way, lane in self._lanes.items() if lane.turn.locked()}
+            waiting = tuple(way for way, lane in self._lanes.items() if lane.turn.locked())
+            self._claimed = self._used.union(waiting)
             self._used = set()
             with suppress(TidepoolError):
-                self.take(await ask(tuple(self._claimed)))
+                self.take(await ask(tuple(self._claimed), waiting))
             with suppress(TimeoutError):
                 async with asyncio.timeout(
                     ASK_SECONDS if self._claimed or not self._lanes else IDLE_ASK_SECONDS

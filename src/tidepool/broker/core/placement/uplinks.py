@@ -14,10 +14,17 @@ from tidepool.broker.core.placement.dispatch import Dispatcher
 from tidepool.broker.core.settings import Clock
 from tidepool.model.ids import CampusName
 from tidepool.model.views import Role
-from tidepool.policy.links import books_messages, left_for_vaults, rate_for_forwarding, rate_for_ledger
+from tidepool.policy.links import (
+    books_messages,
+    left_for_vaults,
+    rate_for_forwarding,
+    rate_for_ledger,
+    rate_for_vaults,
+)
 
 ASK_SECONDS = 0.25  # how often a vault asks for its shares while it uses any
 CLAIM_SECONDS = 4 * ASK_SECONDS
+HELD_BACK_SECONDS = 2 * ASK_SECONDS  # before a rate is booked for vaults, and again before they may use it
 CATCH_UP_LEASE_SECONDS = 3.0
 AVERAGE_SECONDS = 2.0  # over which the rate of forwarded bytes is taken
 HOLD_SECONDS = 3.0  # a booking rises at once, and falls when it has been too high for this long
@@ -42,6 +49,16 @@ class _Forwarding:
     needed_at: float = -inf  # when all of that last was
 
 
+@dataclass
+class _Wait:
+    """Of vaults, for their share of one way."""
+
+    since: float
+    until: float = inf
+    booked: int = 0
+    booked_at: float = -inf
+
+
 class UplinkDivider:
     def __init__(
         self, members: Members, assignments: Assignments, dispatcher: Dispatcher, clock: Clock
@@ -54,6 +71,7 @@ class UplinkDivider:
         self._catch_up: dict[Way, int] = {}
         self._catch_up_until = -inf
         self._forwarding: dict[Way, _Forwarding] = {}
+        self._waits: dict[Way, _Wait] = {}
         self._counted_at = clock.now
 
     def book_forwarded(self, leader: str, counts: Mapping[str, tuple[int, int]]) -> None:
@@ -81,6 +99,10 @@ class UplinkDivider:
                 each.booked, each.needed_at = needed, now
         self._reserve()
 
+    def tick(self) -> None:
+        if self._waits:
+            self._reserve()
+
     def book_catch_up(self, broker: str) -> int:
         """Has the controllers keep a rate free, from each other broker's campus to that one's. 0 for none."""
         campuses = self._campuses()
@@ -92,8 +114,11 @@ class UplinkDivider:
         self._reserve()
         return rate
 
-    def share(self, broker: str, using: tuple[Way, ...]) -> Shares:
+    def share(self, broker: str, using: tuple[Way, ...], waiting: tuple[Way, ...] = ()) -> Shares:
         """The vaults that use a way get equal parts. One that does not is told the part that it would get."""
+        now = self._clock.now
+        for way in waiting:
+            self._waits.setdefault(way, _Wait(now)).until = now + CLAIM_SECONDS
         self._reserve()
         campuses = self._campuses()
         self._claims[broker] = (self._clock.now, using)
@@ -103,10 +128,10 @@ class UplinkDivider:
             rivals.update(ways if self._clock.now < at + CLAIM_SECONDS else ())
         rates = []
         for campus in sorted({*campuses.values(), *(plan.name for plan in self._assignments.plans())}):
-            intake = self._dispatcher.intakes.get(campus)
-            taken = intake.load.uplink_granted if intake else (0, 0)
             for way in (Way(campus, False), Way(campus, True)):
-                left = left_for_vaults(self._members.plan(campus), taken[way.inward])
+                wait = self._waits.get(way)
+                booked = wait.booked if wait and now >= wait.booked_at + HELD_BACK_SECONDS else 0
+                left = left_for_vaults(self._members.plan(campus), self._granted(way), booked)
                 rates.append((way, int(left / (1 + rivals[way]))))
         return Shares(tuple(rates), campuses)
 
@@ -114,9 +139,28 @@ class UplinkDivider:
         rates = Counter({way: each.booked for way, each in self._forwarding.items() if each.booked})
         if self._clock.now <= self._catch_up_until:
             rates.update(self._catch_up)
+        self._book_for_vaults(rates)
         self._assignments.reserve(
             {campus: (rates[Way(campus, False)], rates[Way(campus, True)]) for campus, _ in rates}
         )
+
+    def _book_for_vaults(self, rates: Counter[Way]) -> None:
+        """Jobs stand still for inputs and results, of which the far campus's controller knows nothing."""
+        now = self._clock.now
+        self._waits = {way: wait for way, wait in self._waits.items() if now < wait.until}
+        for way, wait in self._waits.items():
+            is_known = now >= wait.booked_at + CLAIM_SECONDS  # what its controller has made of the last rate
+            if is_known and wait.until >= wait.since + HELD_BACK_SECONDS + CLAIM_SECONDS:
+                others = max(0, self._granted(way) - wait.booked)
+                rate = rate_for_vaults(self._members.plan(way.campus), others, rates[way])
+                if rate != wait.booked:
+                    wait.booked, wait.booked_at = rate, now
+            if wait.booked:
+                rates[way] += wait.booked
+
+    def _granted(self, way: Way) -> int:
+        intake = self._dispatcher.intakes.get(way.campus)
+        return intake.load.uplink_granted[way.inward] if intake else 0
 
     def _campuses(self) -> dict[str, CampusName]:
         return {member.name: member.campus for member in self._members.of_role(Role.BROKER)}
