@@ -25,7 +25,7 @@ TERM = checksum.checked_id("term")
 async def test_an_early_core_is_used_once_and_only_for_its_own_records_and_term(records, term, builds):
     built, omens = [], asyncio.Queue()
     head_start = HeadStart(lambda *given: built.append(given) or given, None)
-    omens.put_nowait(("term", STORED))
+    omens.put_nowait(("term", STORED.copy))
     ready = asyncio.create_task(head_start.keep_ready(omens.get))
     await until(lambda: built)
     assert (await head_start.core_for(records, term), len(built)) == ((records, term), builds)
@@ -37,7 +37,7 @@ async def test_an_early_core_is_used_once_and_only_for_its_own_records_and_term(
 async def test_records_that_differ_from_those_verified_early_are_verified_themselves():
     built, omens = [], asyncio.Queue()
     head_start = HeadStart(lambda *given: built.append(given), None)
-    omens.put_nowait(("term", STORED))
+    omens.put_nowait(("term", STORED.copy))
     ready = asyncio.create_task(head_start.keep_ready(omens.get))
     await until(lambda: built)
     with pytest.raises(LedgerDamaged):
@@ -55,7 +55,7 @@ async def test_a_needless_core_is_freed_though_the_collector_comes_by(monkeypatc
     monkeypatch.setattr("tidepool.broker.head_start.KEPT_SECONDS", 0)
     monkeypatch.setattr(heap, "MANY_OBJECTS", 0)
     built, omens = [], asyncio.Queue()
-    omens.put_nowait(("term", STORED))
+    omens.put_nowait(("term", STORED.copy))
     ready = asyncio.create_task(HeadStart(Core, None).keep_ready(omens.get))
     async with asyncio.timeout(30):
         await until(lambda: built and built[0]() is None)

@@ -9,7 +9,7 @@ import logging
 import time
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
-from typing import NamedTuple, NoReturn
+from typing import NamedTuple, NoReturn, TypeAlias
 
 from tidepool.broker.core import BrokerCore
 from tidepool.broker.ledger import checksum
@@ -23,6 +23,9 @@ BUSY_SHARE = 0.05  # of a core, that a leader which is often late may cost
 log = logging.getLogger(__name__)
 
 
+_Listing: TypeAlias = Callable[[], list[Record]]
+
+
 class _Early(NamedTuple):
     term: str
     records: list[Record]
@@ -33,6 +36,7 @@ class HeadStart:
     def __init__(self, build_core: Callable[[list[Record], str], BrokerCore], read: Read) -> None:
         self._build_core = build_core
         self._read = read
+        self.is_under_way = False
         self._early: _Early | None = None
         self._verified: tuple[list[Record], checksum.Checksum] | None = None
 
@@ -48,34 +52,35 @@ class HeadStart:
             return core
         return await asyncio.to_thread(self._build_core, records, term)
 
-    async def keep_ready(self, foresee: Callable[[], Awaitable[tuple[str, list[Record]]]]) -> NoReturn:
+    async def keep_ready(self, foresee: Callable[[], Awaitable[tuple[str, _Listing]]]) -> NoReturn:
         """`foresee` waits until a term is likely to be ours soon, and gives its id and its records."""
         while True:
             await asyncio.sleep(await self._get_ready(*await foresee()) / BUSY_SHARE)
 
-    async def _get_ready(self, term: str, stored: list[Record]) -> float:
+    async def _get_ready(self, term: str, listing: _Listing) -> float:
         """Returns how long the building took."""
         put_off_collections()
-        began = time.monotonic()
+        began, self.is_under_way = time.monotonic(), True
         with venture():
             try:
-                await self._begin(checksum.checked_id(term), stored)
+                await self._begin(checksum.checked_id(term), listing)
                 seconds = time.monotonic() - began
                 await asyncio.sleep(KEPT_SECONDS)
             finally:
-                was_needless = self._early is not None
+                was_needless, self.is_under_way = self._early is not None, False
                 self._early = self._verified = None
             if was_needless:
                 gc.collect()
         return seconds
 
-    async def _begin(self, term: str, stored: list[Record]) -> None:
+    async def _begin(self, term: str, listing: _Listing) -> None:
         def build() -> BrokerCore | None:
             with suppress(Exception):
                 return self._build_core(records, term)
             return None
 
         with suppress(Exception):  # the term will meet whatever is wrong too, and deal with it
+            stored = await asyncio.to_thread(listing)  # the loop must go on watching for the vacancy
             self._verified = stored, await asyncio.to_thread(checksum.verify, stored)
             records = await whole([each for each in stored if each[0] != checksum.KEY], self._read)
             self._early = early = _Early(term, records, asyncio.ensure_future(asyncio.to_thread(build)))

@@ -93,7 +93,7 @@ class Leadership:
         """Until every campus has a controller again. All the last leader's clients call meanwhile."""
         if self._commit_loop and self._commit_loop.serves_every_campus:
             self._takeover_ends = 0.0
-        return time.monotonic() < self._takeover_ends
+        return time.monotonic() < self._takeover_ends or (self.head_start.is_under_way and not self.leading)
 
     def tell_of_lost_controller(self) -> None:
         with suppress(TidepoolError):

@@ -85,7 +85,7 @@ def files_in(records: list[Record]) -> set[str]:
 
 async def whole(records: list[Record], read: Read) -> list[Record]:
     """As the ledger would be without cold files."""
-    return _merged(records, await _read_files(records, read))
+    return await asyncio.to_thread(_merged, records, await _read_files(records, read))
 
 
 async def readable_part(records: list[Record], read: Read) -> tuple[list[Record], int]:

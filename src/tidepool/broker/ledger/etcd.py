@@ -46,7 +46,7 @@ _CHECKSUM = RECORDS + checksum.KEY.encode()
 
 SILENCE_SECONDS = 1.5
 ENDED_SECONDS = 0.5  # of silence, from one whose machine says that its process is not there
-DOUBTED_SECONDS = 0.5  # of silence, after which a follower gets ready
+DOUBTED_POLLS = 5  # of silence, after which a follower gets ready. Its own stalls do not count.
 POLL_SECONDS = 0.1
 STEADY_SECONDS = 0.7  # of prompt answers in a row, so that the leader had a working ledger to beat in
 PROMPT_SECONDS = 0.5
@@ -126,7 +126,7 @@ class EtcdLedger:
         self._on_leader = on_leader
         self._refuses_connections = refuses_connections
         self._vacant_at: int | None = None  # so that of two who saw one vacancy, only one takes it
-        self._next_term, self._foreseen_at = secrets.token_hex(8), -inf
+        self._next_term, self._foreseen = secrets.token_hex(8), 0
         self.replica = Replica(gateway, RECORDS, WRITTEN + b"\0")
 
     async def vacancy(self) -> None:
@@ -154,15 +154,14 @@ class EtcdLedger:
                     return
             await asyncio.sleep(POLL_SECONDS)
 
-    async def foresee(self) -> tuple[str, list[Record]]:
-        """Waits until the leader's beats are late. Gives the id and the likely records of our next term."""
-        while True:
+    async def foresee(self) -> tuple[str, Callable[[], list[Record]]]:
+        """Waits until the leader's beats are late. Gives our next term's id, and lists its likely records."""
+        seen = polls = 0
+        while polls < DOUBTED_POLLS or seen in (0, self._foreseen):
             await asyncio.sleep(POLL_SECONDS)
-            if self._foreseen_at < self.replica.changed_at < time.monotonic() - DOUBTED_SECONDS:
-                self._foreseen_at = self.replica.changed_at
-                with suppress(LedgerDamaged):
-                    if records := _as_records(self.replica.as_it_stands()):
-                        return self._next_term, records
+            polls, seen = polls + 1 if self.replica.followed == seen else 0, self.replica.followed
+        self._foreseen, pairs = seen, self.replica.as_it_stands()
+        return self._next_term, lambda: _as_records(pairs())
 
     async def take(self) -> "EtcdTerm":
         revision, self._vacant_at = self._vacant_at, None

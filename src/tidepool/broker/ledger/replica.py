@@ -5,9 +5,9 @@ it as it would what it had read. See journal/failover-at-scale.md.
 """
 
 import asyncio
-import time
+from collections.abc import Callable
 from contextlib import suppress
-from math import inf
+from functools import partial
 from typing import NoReturn
 
 from tidepool.broker.ledger.gateway import Gateway, Range
@@ -23,7 +23,7 @@ class Replica:
         self._gateway = gateway
         self._prefix, self._end = prefix, end
         self._pairs: dict[bytes, bytes] | None = None
-        self.changed_at = inf  # by the latest write that it has followed
+        self.followed = 0  # batches of writes; none while it has no copy
         self._changed = asyncio.Event()
         self._is_wanted = asyncio.Event()
         self._following: asyncio.Task[None] | None = None
@@ -53,9 +53,9 @@ class Replica:
                 self._following.cancel()
         return None if pairs is None else self._listed(pairs)
 
-    def as_it_stands(self) -> list[tuple[bytes, bytes]]:
-        """Likewise, or none while it has no copy."""
-        return self._listed(self._pairs or {})
+    def as_it_stands(self) -> Callable[[], list[tuple[bytes, bytes]]]:
+        """Lists them likewise, on any thread."""
+        return partial(self._listed, dict(self._pairs or {}))
 
     def _listed(self, pairs: dict[bytes, bytes]) -> list[tuple[bytes, bytes]]:
         return [(key, pairs[key]) for key in sorted(pairs) if key.startswith(self._prefix)]
@@ -74,8 +74,8 @@ class Replica:
                             pairs.pop(event.kv.key, None)
                         else:
                             pairs[event.kv.key] = event.kv.value
-                    self.changed_at = time.monotonic()
+                    self.followed += 1
                     self._changed.set()
         finally:
-            self._pairs, self.changed_at = None, inf
+            self._pairs, self.followed = None, 0
             self._changed.set()
