@@ -35,7 +35,8 @@ These are records of their time. [The manual](../README.md#the-manual) describes
 | | [waiting-is-free](waiting-is-free.md) | Gates for first saves and moves, a move's copy sent ahead, and three looks a save |
 | | [relays](relays.md), [slow-peers](slow-peers.md) | NAT and firewalls; slow holders and dead connections |
 | | [failover](failover.md) | Where the five seconds after a machine's death go |
-| | [failover-at-scale](failover-at-scale.md) | The same with 32,000 jobs: each step's CPU, and the rush that a new controller caused |
+| | [failover-at-scale](failover-at-scale.md) | The same with 32,000 jobs: each step's CPU, the rush that a new controller caused, and why the deputy does not follow its campus |
+| | [cost-of-a-message](cost-of-a-message.md) | A controller's sockets, and what another process or a compiled core would gain |
 | | [where-the-time-goes](where-the-time-goes.md) | 20,000 real jobs behind NAT through seven faults: each phase beside its limit, and what it waited for |
 | | [client](client.md), [web-page](web-page.md) | The API, the commands and the page |
 | | [steering](steering.md) | Priorities, edits, memory and disk that grow, and messages |

@@ -64,9 +64,9 @@ That benchmark has all the jobs on one campus. In a third run, on cores that wer
 
 **A large campus's hosts dial their lost controller about a third as often** while they wait for the deputy's call. That was found as the imitators' 2.3 cores, and was not timed alone.
 
-## What is missed
+## What was missed
 
-**The 5 s are missed.** The leader's steps now come to about 3 s on these cores, where the rows above assume 2. With `--outage 3`, side by side on three fresh seeds:
+**The 5 s were missed.** The leader's steps came to about 3 s on these cores, where the rows above assume 2. With `--outage 3`, side by side on three fresh seeds:
 
 | | Median, s | Worst, s | Over 5 s |
 |---|--:|--:|--:|
@@ -76,12 +76,52 @@ That benchmark has all the jobs on one campus. In a third run, on cores that wer
 With 12 emulated jobs (`emulated --hosts 24 --interval 2 --queued 0 machine`) the slowest save took 0.9 s. That kills processes, which is noticed sooner than a loss of power.
 The whole benchmark has not been run again, as it needs 32 cores. [With 20,000 real jobs](where-the-time-goes.md#the-failover), clients' handshakes and repeated specs took more than any step above.
 
-| Not built | It would spare |
+| Not built then | It would spare |
 |---|---|
 | The leader sends a deputy the campus's records as they change, and hosts greet it as soon as they miss their controller | The `Assign` and the hellos, 2 s, which would pass during the election |
 | A follower keeps its copy's checksum up, and its cold files merged | 0.4 s |
 | A follower keeps a whole core. Each part would have to follow writes that it did not make. | 0.9 s, which is spread evenly: 30 µs a job |
 | An inherited draft waits for its predecessor's time too. A new controller still saves every draft that it finds. | A rush that no benchmark has yet |
+
+## The second round: do it during the wait, and oldest first
+
+In [the third large run](where-the-time-goes.md#the-third-table-at-590967f5) the term was taken at 1.7 s, the leader led at 3.1, the deputy had its hosts at 6.7 to 8.5, and saves took up to 12.6.
+
+`drills.bench.emulated power` pauses the leader and the biggest controller. With 1,100 hosts and 7,600 jobs it gave 4.96 s, as this machine's cores are about three times quicker than that run's.
+`drills.bench.takeover --hosts 3143 --jobs-a-host 7 --interval 100 --outage 2.3 --slowdown 3` gave 11.9, so changes to the deputy were chosen on that. Each row adds to the one before, and is one run at a load of 35 to 50.
+
+| The deputy | Worst, s | Over 5 s, of 1,288 |
+|---|--:|--:|
+| As it was | 11.9 | 440 |
+| Hosts tell it of each capture, and it summons those jobs' runners and holders first | 12.5 | 542 |
+| It has 64 hosts summoned at a time, and not 200, whose hellos had made every turn long | 10.3 | 308 |
+| A job with a capture in hand has no slack. It had waited behind jobs with shorter intervals. | 7.0 | 241 |
+| [A frame](cost-of-a-message.md) is charged 30 µs, and not 50 | 6.4 | 118 |
+| The oldest capture goes first, through all its steps | 5.2 | 37 |
+| 32 hosts at a time | 5.0 | 1 |
+| The holders are hurried for a capture that is made during the takeover, too | 4.9 | 0 |
+
+The order of the summonses gained nothing until the agenda kept to it. The last hello now comes at 8 s, and not at 5.6.
+
+| The leader, and the other controllers | Its own sign |
+|---|---|
+| A follower verifies the records and builds its core once the leader has been silent for 0.5 s. The term uses both only if it reads the same bytes. | From the term to leading, at 7,600 jobs: 0.19 s, then 0.08 to 0.12. At 19,500 it is 0.25 to 0.29. |
+| Controllers beat to every broker. The deputy is appointed as soon as it calls, if its controller has been silent for the usual 2 s. | It spares 0.5 s, and the 2 s that the leader's lag over the other `Assign`s added. No timeout is shorter. |
+| A controller's hello takes its saves from what the saves file has worked out | It had taken 0.09 s for 7,000 jobs |
+| A deputy has at least a quarter of the campus's uplink, if any controller does | Not timed. The biggest campus's deputy now has 375 hosts of its own, and not 60. |
+
+With all 3,000 imitated hosts, 19,500 jobs and every server on five cores, the worst saves were 4.0, **8.1 and 8.1 s** in three runs. In the last two a few dozen captures waited behind every other job, all of which are looked at when the grace period ends. Captures now stay ahead for 30 s more. A fourth run then gave 3.6 s.
+
+**On real machines the 5 s were still missed,** at 5399bbf5. The leader died at about 0.4 s, and controllers had its heir's roster at 4.4. Each campus's first save came at 4.8 to 6.9 s (3.9 to 9.1 before), and the deputy had its hosts at 5.9 to 10.4.
+So the heir led later than before. The stacks show the head start listing and merging the ledger on the loop that watches for the vacancy, nine needless head starts in 13 minutes, and a fifth of the heir's time in clients' handshakes.
+All of that work is now on a thread, silence is counted in the follower's own polls, and clients trickle in from the head start on. With a third of a core, a follower then took the term at 1.7 s and led at 3.1. That has not run on real machines.
+
+**A deputy that follows its campus was not built.** It would spare the `Assign` and the hellos, 2.1 s at a slowdown of 3, and would double every report and all news for as long as the pool runs. The oldest captures need only a fifth of the hellos.
+
+**Wrong guesses.** That a submission's 5.8 s after a leader's loss of power was the pool's. The drill's client was told to repeat its request, went round to the dead broker, and waited 3 s there. It now asks the same broker, as the product's does, and takes 2.4 s.
+
+**Costs.** A frame to the deputy for each capture. A connection from each controller to each broker. A late leader costs each follower up to a twentieth of a core, and a core's memory for some seconds.
+A write that etcd commits only after its own election wastes the head start.
 
 ## The simulator
 

@@ -267,6 +267,6 @@ A fifth of the samples had broken stacks. Of the rest, nearly as much goes to so
 | After a reboot, jobs wait about a minute once their hosts are back | It was not the controllers alone: the third biggest was 67 to 74% busy, and its jobs took 108 s. The leader was 80 to 90% busy, with no cause over a seventh. Not traced further. |
 | All the jobs on shared cores set out at once when a lab returns | The 555 above. A move should begin its save only when its link is free. |
 | Restores after the kills still wait behind that | 80 s on the biggest campus |
-| A failover rebuilds everything | 3.1 s pass before anyone leads, and 5.4 more until the deputy has its hosts. [A deputy that follows the campus](failover-at-scale.md#what-is-missed) was not built. |
+| A failover rebuilds everything | 3.1 s pass before anyone leads, and 5.4 more until the deputy has its hosts. [A deputy that follows the campus](failover-at-scale.md#what-was-missed) was not built. |
 | The deputy is still the campus with the thinnest uplink | That campus's own first save was the last, at 9.1 s |
 | The leader unpacks an ended job's record twice for each report about it | 18% of its samples while 20,000 jobs ended |

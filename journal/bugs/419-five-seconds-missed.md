@@ -42,3 +42,11 @@ None keeps the promise, and the shortest has the worst case. So it was not kept.
 With 32,000 jobs there were [other causes](../failover-at-scale.md). Some are gone, and the five seconds are still missed there too.
 With 20,000 real jobs, [the surviving controllers' campuses make their first saves after 4 to 6 s](../where-the-time-goes.md#the-second-table-at-9adba06c), and the dead one's after 10. One sampled job took 27.
 In [the third run](../where-the-time-goes.md#the-third-table-at-590967f5) each campus's first save came after 3.9 to 9.1 s, and sampled jobs' after 4.3 to 12.6.
+
+
+## Second attempt
+
+A follower now builds its core during the leader's silence, a new leader knows which controller is dead, and a deputy saves the oldest captures first. [The journal](../failover-at-scale.md#the-second-round-do-it-during-the-wait-and-oldest-first) has each change, its cost and what failed.
+With 19,500 emulated jobs the worst save took 3.6 s. On slower, real machines, before the last of those changes, each campus's first save came after 4.8 to 6.9 s. So it stays open, and the test with late messages still fails.
+
+**Tests** of the changes: `tests/server/test_head_start.py`, `tests/broker_core/test_core_assignments.py`, `tests/site/test_site_deputy.py` and `tests/site/test_site_rush.py`.
