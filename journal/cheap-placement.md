@@ -66,6 +66,12 @@ The first runs after wrote more on every seed. So the old code was run again wit
 | After, with the mistake about parts of a lab | 2.46; 97 | 3.90; 90 | 1.22; 69 | 2.98; 95 |
 | After | 2.73; 98 | 3.53; 85 | 1.57; 74 | 3.41; 96 |
 
+### Offers to jobs that are on their way
+
+The fourth run at full size showed a cost that the profiles above had hidden. While 1,000 jobs left shared cores, offers of slots took half of the biggest controller's decisions.
+Those jobs had their slots, so the queue was short, and every report of a host with room brought a whole offer. That looked at each job that was crossing an uplink.
+Now moves are left out, and restores are looked at when a slot has come free, or twice a second. In minutes 9 to 11 of the benchmark, on seed 1, offers fell from 11.8% of the core to 2.4%, and the waits were no longer.
+
 ## Wrong guesses
 
 - **That the caches would be most of the gain.** They took a sixth off placement. A runner was dear since, in a nearly full campus, every host has a loss for taking one of its last cores. No lab's best host then beat the next lab's score, and twelve hosts of every lab were compared.
