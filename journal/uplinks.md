@@ -183,6 +183,7 @@ The source sent 0.64 MB/s, so one copy needs 66 s. In a traced run it sent 20 bl
 While checkpoints filled an uplink, the vaults had a twentieth of it, though jobs stood still for what they carried. In a simulated burst of 20,000 jobs, thousands waited 30 s for 64 KB of inputs.
 
 **A vault now says on which ways it is holding a transfer back.** After half a second of that, the leader has the campus's controller book a quarter of the budget, as for a ledger's catch-up. The vault may use it half a second later, and the booking ends a second after its last wait.
+It also ends once checkpoints have left more than that for 3 s. At first any lull ended it, and at full size the vault was back at a twentieth for much of the time. The real runs below are of that version.
 
 | Option | Verdict |
 |---|---|

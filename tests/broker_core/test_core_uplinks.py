@@ -67,6 +67,7 @@ def test_a_vault_that_fills_an_uplink_by_itself_keeps_no_booking(pool):
     pool.say("north", Load(0, 0, 0, {}, uplink_granted=(900, 0)))
     assert held_back(pool, 8) == (300, (250, 0))
     pool.say("north", Load(0, 0, 0, {}, uplink_granted=(300, 0)))  # which is only the booking
+    assert held_back(pool, 8)[1] == (250, 0)  # since a lull is mostly brief
     assert held_back(pool, 8)[1] == (0, 0)
 
 

@@ -110,10 +110,9 @@ def left_for_vaults(plan: CampusPlan, granted: float, booked: float = 0.0) -> fl
     return max(budget * VAULTS_SHARE - granted, budget * VAULTS_LEAST_SHARE + min(booked, granted))
 
 
-def rate_for_vaults(plan: CampusPlan, granted: float, reserved: float) -> int:
+def rate_for_vaults(plan: CampusPlan, reserved: float) -> int:
     """To book while they are held back. With what else is `reserved`, it is no more than a restore gets."""
-    rate = max(0, int(min(VAULTS_BOOKED_SHARE * _without_messages(plan), rate_for_ledger(plan) - reserved)))
-    return rate if left_for_vaults(plan, granted) < left_for_vaults(plan, granted + rate, rate) else 0
+    return max(0, int(min(VAULTS_BOOKED_SHARE * _without_messages(plan), rate_for_ledger(plan) - reserved)))
 
 
 def rate_for_ledger(plan: CampusPlan) -> int:

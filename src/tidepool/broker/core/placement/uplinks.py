@@ -57,6 +57,7 @@ class _Wait:
     until: float = inf
     booked: int = 0
     booked_at: float = -inf
+    needed_at: float = -inf  # when checkpoints last left them less
 
 
 class UplinkDivider:
@@ -151,8 +152,12 @@ class UplinkDivider:
         for way, wait in self._waits.items():
             is_known = now >= wait.booked_at + CLAIM_SECONDS  # what its controller has made of the last rate
             if is_known and wait.until >= wait.since + HELD_BACK_SECONDS + CLAIM_SECONDS:
+                plan = self._members.plan(way.campus)
+                rate = rate_for_vaults(plan, rates[way])
                 others = max(0, self._granted(way) - wait.booked)
-                rate = rate_for_vaults(self._members.plan(way.campus), others, rates[way])
+                if left_for_vaults(plan, others) < left_for_vaults(plan, others + rate, rate):
+                    wait.needed_at = now
+                rate *= now < wait.needed_at + HOLD_SECONDS
                 if rate != wait.booked:
                     wait.booked, wait.booked_at = rate, now
             if wait.booked:
