@@ -57,7 +57,7 @@ So both help only while the biggest controller cannot keep up. Otherwise they le
 **The limit stays 100, and the others wait for 5 s.** Then they take jobs until they are 90% full, or until they are full if the slow campus has taken up none for as long.
 
 **That rule's gain was not shown.** With seed 3 on later controllers it gave 2.5, 36 and 39 s against 2.5, 27 and 31, and at `--slowdown 6` 6.2, 38 and 51 against 5.3, 38 and 47.
-Those runs' tails had another cause: copies between campuses, most likely replicas, were granted all of every uplink, and thousands of dispatched jobs waited for their inputs at the vault's least share. It is kept because a stalled campus can no longer stop all starts.
+Those runs' tails had another cause: copies between campuses, most likely replicas, were granted all of every uplink, and thousands of dispatched jobs waited for their inputs at the vault's least share, [which is mended](uplinks.md#a-vault-that-is-held-back). The rule is kept because a stalled campus can no longer stop all starts.
 
 ## What stands in the way
 

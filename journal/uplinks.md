@@ -183,7 +183,7 @@ The source sent 0.64 MB/s, so one copy needs 66 s. In a traced run it sent 20 bl
 While checkpoints filled an uplink, the vaults had a twentieth of it, though jobs stood still for what they carried. In a simulated burst of 20,000 jobs, thousands waited 30 s for 64 KB of inputs.
 
 **A vault now says on which ways it is holding a transfer back.** After half a second of that, the leader has the campus's controller book a quarter of the budget, as for a ledger's catch-up. The vault may use it half a second later, and the booking ends a second after its last wait.
-It also ends once checkpoints have left more than that for 3 s. At first any lull ended it, and at full size the vault was back at a twentieth for much of the time. The real runs below are of that version.
+It also ends once checkpoints have left more than that for 3 s. At first any lull ended it, and at full size the vault was back at a twentieth for much of the time. The table of real runs is of that version, and seed 2 has since given 7.2 s and 92%.
 
 | Option | Verdict |
 |---|---|
@@ -202,5 +202,7 @@ It also ends once checkpoints have left more than that for 3 s. At first any lul
 | 3 | Not run; 3.9 | 91% | 16% |
 
 Where the heavy jobs land differs between runs of one seed. In the first row they made 69 saves before and 28 after, so only the second compares like with like, at 27 and 28.
+
+In the simulated burst, with seed 3 and one run each, 50, 90 and 99% of the jobs started after 2.5, 36 and 39 s without a booking, after 2.4, 22 and 26 s with the first version, and now after **2.7, 6.9 and 11.9 s.**
 
 **The price.** While a vault waits, saves and restores across that uplink lose about a quarter of it, even to a vault that is only being filled. The simulated week was not run again.
