@@ -240,3 +240,23 @@ def test_when_a_lab_returns_its_jobs_set_out_a_few_at_a_time_and_repeat_little()
     pool.until(lambda: all(len(pool.starts(job)) == 3 for job in lost))
     for _, shared, last in map(pool.starts, lost):
         assert len(shared.lines) - len(last.began_with) < 10
+
+
+def test_a_restore_that_queues_for_an_uplink_shares_cores_once_its_whole_lab_is_missed():
+    near = [
+        Desktop(f"h{n}", "north", f"lab{n // 2}", 1, 20 * GIB, slot_memory=2 * GIB, jobs_a_core=2)
+        for n in range(10)
+    ]
+    far = Desktop("far", "south", "south-a", 1, 20 * GIB, slot_memory=2 * GIB)
+    pool = Pool((*near, far), (CampusPlan("south", uplink=MIB),), imitates_snapshots=True, replica_share=0.0)
+    pool.machines["far"].lend(False)
+    pool.run(1)
+    jobs = [pool.saved_job(replace(SMALL, size=32 * MIB), memory=GIB) for _ in near]
+    job = next(each for each in jobs if pool.runner(each).node == "h0")
+    pool.machines["far"].lend(True)
+    pool.machines["h0"].power_off()
+    run = north(pool).state.jobs[job].run
+    pool.until(lambda: run.candidate and not run.candidate.host.local, 200)
+    pool.machines["h1"].power_off()
+    pool.until(lambda: len(pool.starts(job)) > 1, 20)
+    assert pool.starts(job)[-1].machine.desktop.campus == "north"

@@ -349,7 +349,7 @@ class Candidates:
             state.fleet.other_campuses[host.lab.campus].expects[job.id] = job.size
 
     def _sooner_at_home(self, job: Job, far: Host, holders: list[Host]) -> Host | None:
-        """A slot that has come free here, while a restore's copy has yet long to go across an uplink."""
+        """A slot or a share that is now to be had here, while a restore's copy has long to go by uplink."""
         state, campus = self._state, self._state.fleet.other_campuses.get(far.lab.campus)
         is_crossing = campus is not None and job.id in campus.expects and job.run.phase is RunPhase.PREPARING
         if not is_crossing or not any(h.local for h in holders):
@@ -357,11 +357,13 @@ class Candidates:
         if (last := state.health.last_failure(job)) and last.outcome.cause is not Cause.LOST:
             return None  # it went there to be tried elsewhere, which a reclaim is no reason for
         is_slow = self._transfers.is_far_off(job, far, job.size) or self._transfers.is_held_up(job, far)
-        has_slot = is_slow and any(lab.free for lab in state.fleet.home_labs)
+        has_slot = is_slow and (state.fleet.can_share or any(lab.free for lab in state.fleet.home_labs))
         failed = state.health.failed_on(job)
         if has_slot and (draft := job.run.from_draft):
             return self._pick_for_draft(job, draft, 0.0, lambda h: not h.local or h in failed)
-        return self._pick(job, holders, 0.0, lambda h: not h.local or h in failed) if has_slot else None
+        if not has_slot:
+            return None
+        return self._pick(job, holders, 0.0, lambda h: not h.local or h in failed, may_share=True)
 
     def queued(self) -> list[Job]:
         """Some of the restores whose copies would come far sooner to a lab that has a free slot."""
