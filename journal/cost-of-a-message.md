@@ -12,7 +12,7 @@ While it was behind with first saves, sockets took only a sixth, since a long tu
 
 | Change | By itself |
 |---|---|
-| Whole binary frames pass aiohttp by. A host's messages are delivered from the socket's callback, out of one shared buffer, and small frames are written with no task. | `experiments.front_process`, 2,100 frames in and 1,275 out a second: 10.6% of a core, then 7.4% |
+| Whole binary frames pass aiohttp by. A host's messages are delivered from the socket's callback, out of one shared buffer, and small frames are written with no task. | `experiments.front_process`, 2,100 frames in and 1,275 out a second: 10.6, 12.1 and 11.5% of a core, then 7.4, 9.1 and 9.2%, alternately at a load of 22 to 43 |
 | In a large campus a beat goes early if it can share a report's frame, and an order counts as an answer | About 5% fewer reads and writes at rest. More in a rush, which was not counted. |
 | The six commonest messages omit their defaults | 15 to 20% fewer bytes read. Those defaults are now part of the protocol. |
 | A revocation is kept without sorting the other 4,000 | It was 1.7% of a small controller's samples, and 0.1% of the biggest's afterwards |
@@ -39,7 +39,7 @@ Neither is in the product.
 
 | | Gain | Cost |
 |---|---|---|
-| Hosts' connections in another process, which passes on a turn's messages in one write (`experiments/front_process.py`) | 1.2% of a core in place of 7.4%, and 9.4% in the other process. So at most a quarter of today's controller, as it would still decode and encode. | A second core, and more CPU in all. Beats would flow while the core hangs, and lag, revocation and a hello's order need new rules. |
+| Hosts' connections in another process, which passes on a turn's messages in one write (`experiments/front_process.py`) | 1.1 to 1.2% of a core in place of 7.4 to 9.2%, and 9.4 to 9.8% in the other process. So at most a quarter of today's controller, as it would still decode and encode. | A second core, and more CPU in all. Beats would flow while the core hangs, and lag, revocation and a hello's order need new rules. |
 | The core compiled by mypyc (`drills.simulator.compile`, then `drills.bench.takeover` in that copy) | Deciding took 2.0 to 2.1 s in place of 4.0 to 4.2 on three seeds, and an `Assign` 0.12 to 0.19 in place of 0.23 to 0.26. So about a third of the controller. | A wheel for each Python, and 98 s on three cores to build. One starred expression in a test of membership crashed the compiler within an hour of being written. |
 
 Compiling gains more and changes no rule, so it should come first.

@@ -114,7 +114,7 @@ With all 3,000 imitated hosts, 19,500 jobs and every server on five cores, the w
 
 **On real machines the 5 s were still missed,** at 5399bbf5. The leader died at about 0.4 s, and controllers had its heir's roster at 4.4. Each campus's first save came at 4.8 to 6.9 s (3.9 to 9.1 before), and the deputy had its hosts at 5.9 to 10.4.
 So the heir led later than before. The stacks show the head start listing and merging the ledger on the loop that watches for the vacancy, nine needless head starts in 13 minutes, and a fifth of the heir's time in clients' handshakes.
-All of that work is now on a thread, silence is counted in the follower's own polls, and clients trickle in from the head start on. With a third of a core, a follower then took the term at 1.7 s and led at 3.1. That has not run on real machines.
+All of that work is now on a thread, silence is counted in the follower's own polls, and clients trickle in from the head start on. With a third of a core, a follower then took the term at 1.6 and 1.7 s, and led at 2.7 and 3.1. So on slow cores the head start is not finished in time, and spares half a second at best. That has not run on real machines.
 
 **A deputy that follows its campus was not built.** It would spare the `Assign` and the hellos, 2.1 s at a slowdown of 3, and would double every report and all news for as long as the pool runs. The oldest captures need only a fifth of the hellos.
 
