@@ -1,4 +1,7 @@
 import gc
+import queue
+import sys
+import threading
 import time
 import weakref
 from pathlib import Path
@@ -82,3 +85,40 @@ def test_no_collection_walks_many_objects_however_fast_they_come(monkeypatch, gr
     garbage = weakref.ref(Cycle())
     collector.review(time.monotonic() + 2 * heap.COLLECT_SECONDS)
     assert garbage() is None and max(walked) <= heap.TOO_MANY_OBJECTS
+
+
+def test_counting_objects_spoils_no_tuple_that_another_thread_is_building(monkeypatch):
+    """11404: Python cannot resize a tuple that has a second reference. The thread goes on at every call."""
+    monkeypatch.setattr(gc, "freeze", lambda: None)
+    turns, outcomes = queue.SimpleQueue(), queue.SimpleQueue()
+
+    def items():
+        yield []
+        outcomes.put(None)
+        if not turns.get():
+            sys.exit()
+
+    def build():
+        while True:
+            try:
+                tuple(items())
+            except SystemError as error:
+                errors.append(error)
+            except SystemExit:
+                return
+
+    def switch(*_):
+        turns.put(True)
+        outcomes.get()
+
+    errors, thread, collector = [], threading.Thread(target=build), heap.Collector()
+    thread.start()
+    outcomes.get()
+    sys.setprofile(switch)
+    try:
+        collector.review(time.monotonic() + heap.COLLECT_SECONDS)
+    finally:
+        sys.setprofile(None)
+        turns.put(False)
+        thread.join()
+    assert not errors

@@ -77,7 +77,7 @@ class Collector:
         if not is_due and blocks < self._blocks + SERVER_GC_OBJECTS:  # since counting is a walk too
             self._blocks = min(blocks, self._blocks)
             return
-        self._blocks, count = blocks, len(gc.get_objects())
+        self._blocks, count = blocks, _count_objects()
         if count > (TOO_MANY_OBJECTS if gc.isenabled() else MANY_OBJECTS):
             gc.freeze()
             self._left_out += count * OBJECT_SECONDS
@@ -96,7 +96,7 @@ class Collector:
         ctypes.CDLL(None).malloc_trim(0)
         if not self._left_out:
             self._walked_at, self._resident = now, _resident()
-        if seconds > BRIEF_SECONDS or len(gc.get_objects()) > MANY_OBJECTS:
+        if seconds > BRIEF_SECONDS or _count_objects() > MANY_OBJECTS:
             gc.freeze()
             self._left_out += seconds
 
@@ -105,6 +105,11 @@ class Collector:
         if _kibibytes("/proc/meminfo", "MemAvailable") < resident:
             return since > self._left_out / WALK_SHARE
         return resident > 2 * self._resident and since > DOUBLED_SECONDS and not _terms
+
+
+def _count_objects() -> int:
+    """In one call, so that no thread runs while the list exists: a tuple that it was building would fail."""
+    return sum(map(len, map(gc.get_objects, [None])))
 
 
 def _resident() -> int:
