@@ -23,9 +23,12 @@ class _Instance:
     stopped: float = inf
     faults: list[Fault] = field(default_factory=list)  # on its host since it began
 
+    @property
+    def end(self) -> float:
+        return min([self.stopped, *(each.at for each in self.faults if each.action in _ABRUPT)])
+
     def work_by(self, at: float) -> float:
-        lost = min((each.at for each in self.faults if each.action in _ABRUPT), default=inf)
-        return self.origin + min(at, self.stopped, lost) - self.began
+        return self.origin + min(at, self.end) - self.began
 
 
 def repeated_work(events: list[Event], steps: list[Step]) -> dict[str, list[float]]:
@@ -35,7 +38,8 @@ def repeated_work(events: list[Event], steps: list[Step]) -> dict[str, list[floa
     for own in steps_by_job(events, steps).values():
         instances = _instances(own, faults)
         for kept in _line(instances):
-            if earlier := [each for each in instances if each.began < kept.began]:
+            since = kept.parent.began if kept.parent else -inf
+            if earlier := [each for each in instances if since <= each.began < kept.began]:
                 furthest = max(earlier, key=lambda each: each.work_by(kept.began))
                 causes = (
                     f"{each.action} of {each.cause}" for each in furthest.faults if each.at < kept.began
@@ -74,7 +78,9 @@ def _instances(own: list[Step], faults: dict[str, list[Fault]]) -> list[_Instanc
             if step.what in (What.HALTED, What.STOPPED, What.REMOVED) or step.detail == HALTS:
                 there.stopped = min(there.stopped, step.at)
             if step.what is What.CAPTURING:
-                captures[step.number] = there, there.work_by(step.at)
+                rival, _ = captures.get(step.number, (there, 0.0))
+                if not (rival.began < there.began and rival.end > step.at):  # a trial beside a live runner
+                    captures[step.number] = there, there.work_by(step.at)
             if step.what in (What.CAPTURING, What.UPLOADED):
                 there.last_seen = step.at
     return instances

@@ -35,3 +35,10 @@ def test_a_killed_job_that_starts_over_repeats_all_that_it_ran():
 def test_a_trial_that_is_discarded_repeats_nothing():
     beside = steps(Step(41, "b", What.RUNS, "1", 1), Step(50, "a", What.CAPTURING, "1", 2))
     assert repeated_work([SUBMIT], beside) == {}
+
+
+def test_a_later_move_is_not_blamed_for_what_a_kill_lost():
+    kill = Fault(True, Action.KILL, "hosts", ("a",), at=100)
+    restored = Step(110, "b", What.RUNS, "1", 1), Step(120, "b", What.CAPTURING, "1", 2)
+    both = steps(*restored, Step(123, "c", What.RUNS, "1", 2))
+    assert repeated_work([SUBMIT, kill], both) == {"a move": [3], "kill of hosts": [90]}
