@@ -27,7 +27,7 @@ from tidepool.model.ids import JobId, submission_of
 from tidepool.model.job import FINAL_STATES, Cause, Checkpoint, JobRecord, JobState, Outcome, Placement
 from tidepool.model.line import LENT_EPOCHS, as_if_saved, left_out
 from tidepool.model.platforms import Platform
-from tidepool.model.reasons import Reason
+from tidepool.model.reasons import NO_HOLDERS, Reason
 from tidepool.model.site_messages import Assign, Change, Directory, JobNews, Note, ToCampus
 from tidepool.model.spec import Origin
 from tidepool.policy.links import Plans
@@ -65,6 +65,7 @@ class Oracle:
         self._changed_at: dict[JobId, float] = {}
         self._remarks: dict[tuple[JobId, int], tuple[str, float]] = {}  # by version: the code, and since when
         self._passed_over_at: dict[JobId, float] = {}
+        self._written: defaultdict[tuple[JobId, int], set[object]] = defaultdict(set)  # by version
         self._state_since: defaultdict[JobId, float] = defaultdict(float)
         self._captures: dict[Key, tuple[Run, State]] = {}
         self._damaged: set[tuple[str, Key]] = set()
@@ -189,7 +190,9 @@ class Oracle:
 
     def shown(self, record: JobRecord) -> None:
         known = self.records.get(record.id)
-        durable = known is not None and (_differs_by_remarks(record, known) or record.version < known.version)
+        is_written = _standing(record) in self._written[record.id, record.version]
+        is_current = known is not None and is_written and _differs_by_remarks(record, known)
+        durable = is_current or (known is not None and record.version < known.version)
         self._require(
             durable, "rule 9", f"a host was shown a record of {record.id} that is not in the ledger"
         )
@@ -369,6 +372,7 @@ class Oracle:
         self._world.log("ledger", new)
         old = self.records.get(new.id) or JobRecord(new.id, new.user, -1, JobState.QUEUED, new.needs)
         self.records[new.id], self._changed_at[new.id] = new, self._world.clock.now
+        self._written[new.id, new.version].add(_standing(new))
         self.work.recorded(old, new)
         self.changes_of_state[new.user] += new.state is not old.state
         if new.state is not old.state:
@@ -716,6 +720,12 @@ def _drafts(record: JobRecord) -> dict[Placement, Checkpoint]:
     require(record.runner or not record.draft, "P3", f"{record.id} has a stale instance's draft")
     named = [(record.runner, record.draft), *((each.placement, each.draft) for each in record.trials)]
     return {placement: draft for placement, draft in named if placement and draft}
+
+
+def _standing(record: JobRecord) -> object:
+    """All of a remark that must be written before it is shown. Only its words need not be."""
+    losses = (record.lost_at, *(each.lost_at for each in record.trials))
+    return record.state, losses, record.is_cut_off, record.reason_code in NO_HOLDERS
 
 
 def _differs_by_remarks(one: JobRecord, other: JobRecord) -> bool:

@@ -39,5 +39,4 @@ class Run:
     was_signalled: bool = False  # by its host's shutdown, which then leaves nothing to capture
     is_written_off: bool = False  # by its user's hold, or by a failure of its job
     outrun_by: "Run | None" = None  # the latest instance that started with less of the work
-    doubled_by: "Run | None" = None  # likewise, under another controller and while this one ran on
     lacks_disk_until: float = -inf  # for its snapshots. It is infinite from a failure until the next success.

@@ -51,6 +51,16 @@ class Discard:
     reason: str
 
 
+@dataclass(frozen=True)
+class PutOff:
+    """An objection to a start, while an instance that is as far runs on under another controller."""
+
+    apart: Run
+    start: Run
+    work: Work
+    how: str
+
+
 class WorkAccount:
     def __init__(
         self, world: Stage, admits: Callable[[JobId, str], bool], require: Callable[[object, str, str], None]
@@ -61,6 +71,7 @@ class WorkAccount:
         self._makers: dict[Key, Run] = {}
         self._discards: defaultdict[JobId, list[Discard]] = defaultdict(list)
         self._settled: set[tuple[Run, int]] = set()  # with its steps, when a start accounted for them
+        self._put_off: list[PutOff] = []
         self._ordered_at: dict[Run, float] = {}
 
     def preparing(self, run: Run) -> None:
@@ -82,8 +93,7 @@ class WorkAccount:
         """Its host removes it, or leaves in good order."""
         if run in self._runs[run.job]:
             self._runs[run.job].remove(run)
-            if run.doubled_by and run.doubled_by.is_executing:
-                self._account_for_loss_to(run.doubled_by, run)
+            self._judge_put_off([run], is_fault=False)
             others = self._runs[run.job]
             is_outrun = any(each.is_executing and len(each.lines) >= len(run.lines) for each in others)
             if not (is_outrun or self._is_captured(run)):
@@ -108,6 +118,7 @@ class WorkAccount:
 
     def destroyed(self, machine: Hardware) -> None:
         for runs in self._runs.values():
+            self._judge_put_off([run for run in runs if run.machine is machine], is_fault=True)
             runs[:] = [run for run in runs if run.machine is not machine]
 
     def starting(self, run: Run, committed: Lines) -> None:
@@ -118,10 +129,9 @@ class WorkAccount:
 
     def _account_for(self, run: Run) -> None:
         now, since = self._world.clock.now, self._ordered_at[run]
-        apart = [each for each in self._runs[run.job] if _runs_apart(each, run)]
-        for other in apart:
-            other.doubled_by = run
-        living = max((len(each.lines) for each in apart), default=0)
+        others = (each for each in self._runs[run.job] if _runs_apart(each, run))
+        apart = max(others, key=lambda each: len(each.lines), default=None)
+        living = len(apart.lines) if apart else 0
         passed_over = [
             Discard(each, now, now - each.run.stepped_at, self._why_not_from(each, since, run.machine))
             for each in self._existing(run.job)
@@ -130,13 +140,16 @@ class WorkAccount:
         for each in self._discards.pop(run.job, []) + passed_over:
             work = each.work
             steps = len(work.lines) - len(run.lines)
-            is_ahead = steps > 0 and work.lines[: len(run.lines)] == run.lines and len(work.lines) > living
+            is_ahead = steps > 0 and work.lines[: len(run.lines)] == run.lines
             if is_ahead and (work.run, len(work.lines)) not in self._settled:
                 seconds = steps * run.program.step_seconds
                 is_quicker = seconds <= max(each.stood_seconds, self._seconds_to_fetch(work, run.machine))
                 reason = each.reason or (QUICKER if is_quicker else "")
                 fate = "is still there" if each in passed_over else f"was given up at {each.at:.1f} s"
                 how = f"{run.job} repeats {seconds:.0f} s, with no reason: {work} had that work, and {fate}"
+                if apart and len(work.lines) <= living:
+                    self._put_off += [] if reason else [PutOff(apart, run, work, how)]
+                    continue
                 self._require(reason or not self.is_binding, PROMISE, how)
                 self._world.note(
                     f"work was repeated: {reason or 'with no reason'}", run.job, steps, str(work)
@@ -146,13 +159,13 @@ class WorkAccount:
                 self._settled.add((each.work.run, len(each.work.lines)))
                 each.work.run.outrun_by = run
 
-    def _account_for_loss_to(self, double: Run, run: Run) -> None:
-        work = Work(run, run.machine, run.lines)
-        seconds = (len(run.lines) - len(double.lines)) * run.program.step_seconds
-        is_quicker = seconds <= self._seconds_to_fetch(work, double.machine)
-        has_reason = is_quicker or self._why_not_from(work, self._world.clock.now)
-        how = f"{run.job} repeats {seconds:.0f} s, with no reason: {work} had that work, and gave way"
-        self._require(has_reason or not self.is_binding, PROMISE, how)
+    def _judge_put_off(self, gone: list[Run], *, is_fault: bool) -> None:
+        """An objection lapses only if its start goes first, or a fault destroys that very work."""
+        for each in self._put_off:
+            is_destroyed = is_fault and each.work.machine is each.apart.machine
+            if each.apart in gone and each.start not in gone and not is_destroyed:
+                self._require(not self.is_binding, PROMISE, f"{each.how}. Its runner then gave way")
+        self._put_off = [each for each in self._put_off if not (each.apart in gone or each.start in gone)]
 
     def _existing(self, job: JobId) -> Iterator[Work]:
         for run in self._runs[job]:

@@ -19,7 +19,7 @@ An erased one also waits for hosts that are restarting.
 
 In seeds 2151, 141007042, 141007074, 157007046, 157007070 and 157007105 a campus was changing controllers after a cut. One took a host that was with the other for silent, and started a trial beside its instance, which ran on. Such a trial is dropped when the two meet, and costs only its slot.
 
-The account now judges that instance when the pool ends it, and objects if a trial with less work is then running. `tests/chaos/test_lost_work.py` shows that it does.
+The account now puts off its objections to such a start, and raises them if that instance goes before the trial does. `tests/chaos/test_lost_work.py` shows that it does.
 
 ## Open: a capture that only a replaced controller knew
 

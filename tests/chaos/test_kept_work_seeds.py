@@ -5,6 +5,7 @@ import pytest
 from drills.chaos.trial import run_seed
 
 RESTRICTED = {"workflows": True, "restricted": True, "reboots": True}
+CROWDED = {"crowd": True, "reboots": True, "sharing": True, "cut_offs": True}
 
 
 @pytest.mark.parametrize(
@@ -14,6 +15,9 @@ RESTRICTED = {"workflows": True, "restricted": True, "reboots": True}
         (140004033, RESTRICTED),
         (140004062, RESTRICTED),
         (140004082, RESTRICTED),
+        (141002007, CROWDED),
+        (141002035, CROWDED),
+        (2031, {"long_jobs": True}),
     ],
 )
 def test_no_job_waits_for_ever_for_work_that_cannot_be_reached(seed, modes):

@@ -65,7 +65,7 @@ def test_the_account_objects_when_a_rule_is_taken_out(monkeypatch, story, mutant
         story(lambda: mutant(monkeypatch.setattr))
 
 
-@pytest.mark.parametrize(("controller", "when"), [("north-site", "is still there"), ("another", "gave way")])
+@pytest.mark.parametrize(("controller", "when"), [("north-site", "is still there$"), ("another", "gave way")])
 def test_a_runner_under_another_controller_is_accounted_for_when_it_is_ended(monkeypatch, controller, when):
     pool = strict_pool()
     job = pool.saved_job(checkpoint_every=500.0)
