@@ -37,7 +37,8 @@ The recording has the old controllers' messages, so it leaves out that they now 
 |---|---|
 | Once a second is rare enough | A host of eight slots changes less often than that, even while all its jobs end. So little was merged until the round took 5 s. |
 | A line should be encoded once for all campuses | Without its offer it takes a microsecond or two, under 3% of the core in all. It was not worth handing the shell raw bytes. |
-| The unpacking of ended jobs needs a cache | The reports that led to it came from hosts that had just deleted their copies, and needed no answer. A cache of eight serves a request's own look-ups. |
+| The unpacking of ended jobs needs a cache | The reports that led to it came from hosts that had just deleted their copies. A cache of eight serves a request's own look-ups. |
+| A host that has nothing of an ended job needs no answer | An empty report is also how a host asks whether a job's cached inputs and remains can go. Unanswered, a removed job's files stayed on hosts, as `test_removed_inputs.py` and three other tests showed. Every such report is answered again, so the rows above understate the cost of ends by that answer. |
 
 **The price.** Another campus may see a host's room up to 5 s late, though never at twice what it is. A host's line goes before any of its reports, or a booked slot would seem free again. Controllers of 0.6.0 still get the offer in every line.
 

@@ -288,12 +288,13 @@ def test_reports_from_abroad_reach_the_keeper_or_get_the_ledgers_word(pool, job)
         assert [(campus, type(item)) for campus, item in mail] == [("north", site.Heard)]
     pool.core.control.cancel("ada", job)
     pool.flush()
-    assert heard(job, copies=()) == []
-    assert heard(job)[0][1].order.record.state is JobState.CANCELLED
+    for copies in ((copy,), ()):
+        assert heard(job, copies)[0][1].order.record.state is JobState.CANCELLED
     pool.core.control.remove("ada", job)
     pool.flush()
-    assert heard(job)[0][1].order.record is None
-    assert heard("2") == heard("not an id") == []
+    for copies in ((copy,), ()):
+        assert heard(job, copies)[0][1].order.record is None
+        assert heard("2", copies) == heard("not an id", copies) == []
 
 
 def test_only_the_runners_tail_is_handed_over(pool, job):

@@ -26,7 +26,6 @@ from tidepool.model.host_messages import (
     Holding,
     Inspect,
     Inspected,
-    JobReport,
     News,
     Prepare,
     Tail,
@@ -247,8 +246,6 @@ class Sites:
         host, job = self._directory.usable(heard.host), heard.report.job
         if host is None or host.campus != campus:
             return
-        if _has_nothing(heard.report) and not any(job in jobs for jobs in self._jobs.on_campus.values()):
-            return  # it has cleared up after the job, and needs no news of it
         record = self._storage.record(job)
         if record and not record.is_settled and not self._storage.may_have(host.name, job):
             return  # or a claim to have a copy would make it a holder
@@ -263,7 +260,7 @@ class Sites:
             if not (lost_save and keeper == campus):  # which has it, and would pass it up again
                 self.bulletin.hurry(host)
                 self._outbox.send(keeper, heard)
-        elif record or self._jobs.was_removed(job):
+        elif record or self._jobs.was_removed(job):  # an empty report too: it asks whether files can go
             news = News(job, record, self._outbox.stamp(), may_return=self._storage.may_return(job))
             self._outbox.send(campus, Tell(host.name, news))
 
@@ -319,9 +316,3 @@ def _witnesses_first(message: FromCampus) -> tuple[CampusRequest, ...]:
     if Witness not in map(type, message.items):
         return message.items
     return tuple(sorted(message.items, key=lambda each: not isinstance(each, Witness)))
-
-
-def _has_nothing(report: JobReport) -> bool:
-    return (
-        report == Holding(report.job, report.run, report.sequence) if isinstance(report, Holding) else False
-    )
