@@ -14,6 +14,7 @@ from tidepool.model.host_messages import News, Parked, Phase, Stay
 from tidepool.model.job import (
     Cause,
     Checkpoint,
+    Ending,
     Head,
     JobState,
     Outcome,
@@ -284,3 +285,38 @@ def test_receipts_from_an_earlier_outage_do_not_pass_for_a_later_captures():
     assert host.core.owes_receipts("7")
     host.step(events.OutputVouched, (earlier, later))
     assert not host.core.owes_receipts("7")
+
+
+def ended_with_an_unsaved_capture(cause, is_uploaded, *, base=None, in_memory=True):
+    host = running(seconds=195, time_limit=200.0)
+    assert host.step(events.SafePoint) == "Capture"
+    proposal = Proposal(FIRST, Output(), (), 1, 1, 0.0, 195.0, base=base)
+    host.step(events.Captured, proposal, events.Copy(FIRST, 1, 1, in_memory=in_memory))
+    if cause is Cause.EXITED:
+        host.step(events.Stopped, Outcome(cause, 1))
+    host.wait(6)
+    if is_uploaded:
+        host.step(events.EndUploaded, Ending(Outcome(cause, 1 if cause is Cause.EXITED else None), Output()))
+    return host
+
+
+@pytest.mark.parametrize("in_memory", [True, False])
+@pytest.mark.parametrize("is_uploaded", [True, False])
+@pytest.mark.parametrize("cause", [Cause.TIME_LIMIT, Cause.EXITED])
+def test_a_capture_that_has_outlasted_a_failed_job_is_parked(cause, is_uploaded, in_memory):
+    host = ended_with_an_unsaved_capture(cause, is_uploaded, in_memory=in_memory)
+    host.tell(CAUSES["reboot"])
+    [order] = [each for each in host.work if isinstance(each, effects.PersistCopy)]
+    assert (order.parked.proposal.checkpoint, stays(host, is_heard=False)) == (FIRST, 600)
+    host.tell(events.Persisted("7", FIRST, events.Copy(FIRST, 1, 1)))
+    assert (host.holdings["7"].parked.checkpoint, stays(host, is_heard=False)) == (FIRST, 0)
+
+
+@pytest.mark.parametrize("is_uploaded", [True, False])
+@pytest.mark.parametrize("cause", [Cause.TIME_LIMIT, Cause.EXITED])
+def test_and_its_host_stays_for_one_that_is_only_a_delta(cause, is_uploaded):
+    host = ended_with_an_unsaved_capture(cause, is_uploaded, base=Checkpoint(0, 0, "base"))
+    host.tell(CAUSES["reboot"])
+    assert stays(host, is_heard=False) == 600
+    host.news(draft=FIRST, drafted_at=0.0)
+    assert stays(host, is_heard=False) == 0

@@ -265,3 +265,23 @@ def test_a_parked_job_is_claimed_with_no_write_before():
     pool.on_change = lambda change: changes.append(change.action)
     assert repeated(pool, job) == 0
     assert next(type(each) for each in changes if not getattr(each, "is_remark", False)) is Claim
+
+
+@pytest.mark.parametrize("trouble", ["no controller", "holders reboot"])
+def test_a_job_at_its_time_limit_keeps_its_last_capture_through_a_reboot(trouble):
+    pool = new_pool()
+    job = pool.saved_job(HEAVY, checkpoint_every=1000.0, time_limit=200.0)
+    runner, first = pool.runner(job), pool.starts(job)[0]
+    pool.run(150)
+    if trouble == "no controller":
+        for controller in pool.controllers.values():
+            controller.process.kill()
+            pool.clock.after(100, controller.start)
+    else:
+        for machine in (each for each in pool.machines.values() if each is not runner):
+            reboot(pool, machine, 100.0)
+    pool.run(55)
+    reboot(pool, runner, 100.0)
+    pool.until(lambda: pool.status(job).state == "failed", 1500)
+    assert sum(len(each.lines) - len(each.began_with) for each in pool.starts(job)) < 1.2 * len(first.lines)
+    assert pool.oracle.records[job].ran_seconds > 170

@@ -48,7 +48,7 @@ class Copies:
         """One that is still arriving is passed on as it comes."""
         return checkpoint in self.kept or any(each.checkpoint == checkpoint for each in self._arrivals())
 
-    def persist(self, checkpoint: Checkpoint, may_write: bool, parked: Parked | None = None) -> bool:
+    def persist(self, checkpoint: Checkpoint, may_write: bool) -> bool:
         """False if that is to be reported at once."""
         if checkpoint not in self.kept or self.is_on_disk(checkpoint):
             return False
@@ -56,11 +56,17 @@ class Copies:
             return True
         if may_write:
             self._persisting.add(checkpoint)
-            self._effects.append(PersistCopy(self._job, checkpoint, parked))
+            self._effects.append(PersistCopy(self._job, checkpoint))
         elif checkpoint not in self.unwritten:
             self.unwritten += (checkpoint,)
             return False
         return True
+
+    def park(self, parked: Parked) -> None:
+        """Even if it is on the disk already, since the agent's next run offers only what has a note."""
+        if parked.checkpoint in self.kept:
+            self._persisting.add(parked.checkpoint)
+            self._effects.append(PersistCopy(self._job, parked.checkpoint, parked))
 
     @property
     def is_persisting(self) -> bool:
