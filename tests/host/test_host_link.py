@@ -147,15 +147,28 @@ async def test_a_summons_moves_the_host_on_the_idle_connection_and_ends_the_old_
 
 async def test_a_deputy_hears_of_captures_only_if_it_can_read_that(served):
     link, host, channel, home, deputy = served
+    channel.send(Welcome(1, (home.address,), (), deputy=deputy.address))
+    idle = await deputy.idle_calls.get()
+    await until(lambda: link._deputy.is_ready)
     for listens in (False, True):
-        channel.send(Welcome(1, (home.address,), (), deputy=deputy.address, deputy_listens=listens))
-        channel.send(Ask("7"))
-        await host.orders.get()
-        await until(lambda: link._deputy.is_ready)
+        if listens:
+            idle.send(Beat(wants_answer=False))
+            await until(lambda: link._deputy._listens)
         proposal = Proposal(checkpoint := Checkpoint(1, listens + 1, "root"), Output(), (), 1, 1, 0.0, 1.0)
         link.send(Holding("7", "run", 1))
         link.send(Holding("7", "run", 2, InstanceReport("ticket", Phase.RUNNING, None, proposal=proposal)))
-    assert await (await deputy.idle_calls.get()).heard.get() == InHand("7", checkpoint)
+    assert await idle.heard.get() == InHand("7", checkpoint)
+    idle.send(Summons())
+    await hears(idle, Hello)
+
+
+async def test_a_summons_may_come_together_with_the_greeting(served):
+    _, _, channel, home, deputy = served
+    channel.send(Welcome(1, (home.address,), (), deputy=deputy.address))
+    idle = await deputy.idle_calls.get()
+    idle.send(Beat(wants_answer=False))
+    idle.send(Summons())
+    await hears(idle, Hello)
 
 
 async def test_a_summoned_host_dials_no_other_controller_while_it_awaits_its_welcome(served, monkeypatch):

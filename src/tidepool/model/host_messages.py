@@ -243,7 +243,6 @@ class Welcome(Message, frozen=True):
     can_save: bool = False  # not if it or the leader is of 0.4.0, and would forget a snapshot's platform
     is_alone: bool = False  # it has no broker, so the host goes on looking for a controller that has
     is_erased: bool = False  # each boot empties the host's disk
-    deputy_listens: bool = False  # it takes `InHand`, unlike one of 0.6.0
 
 
 class InHand(Message, frozen=True):

@@ -508,7 +508,6 @@ class ControllerCore:
             roster.can_save,
             is_alone=self._campuses[campus].state.is_alone,
             is_erased=session.is_erased,
-            deputy_listens=True,
         )
         return ToConnection(session.connection, welcome)
 

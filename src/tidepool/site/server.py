@@ -183,6 +183,8 @@ class Controller:
         async with accept(request, FromHost, SMALL_FRAME_BYTES, SMALL_FRAME_BYTES) as channel:
             try:
                 if idle:
+                    if "greet" in request.query:  # a host of 0.6.0 would hang up
+                        channel.send(Beat(wants_answer=False))
                     self._core.host_awaits_summons(channel, channel.peer.name, channel.peer.campus)
                     self._stirred.set()
                 await self._listen_to_host(channel, None if idle else HELLO_SECONDS)

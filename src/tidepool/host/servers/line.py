@@ -10,7 +10,7 @@ from typing import Self
 import aiohttp
 
 from tidepool.model.errors import TidepoolError
-from tidepool.model.host_messages import DEPUTY_SPREAD_SECONDS, FromHost, InHand, Summons, ToHost
+from tidepool.model.host_messages import DEPUTY_SPREAD_SECONDS, Beat, FromHost, InHand, Summons, ToHost
 from tidepool.model.ids import Address
 from tidepool.net.channel import Channel, connect
 from tidepool.net.http import CONNECT_SECONDS
@@ -30,7 +30,7 @@ class Line:
         cls, http: aiohttp.ClientSession, address: Address, seconds: float, *, idle: bool = False
     ) -> Self:
         """The caller must close it, or hand it to a task that will."""
-        path, ping = ("/standby", PING_SECONDS) if idle else ("/host", None)
+        path, ping = ("/standby?greet", PING_SECONDS) if idle else ("/host", None)
         opening = connect(http, address, path, tls_name(Role.SITE), ToHost, timeout=seconds, ping_every=ping)
         stack = AsyncExitStack()
         return cls(address, await stack.enter_async_context(opening), stack)
@@ -51,13 +51,14 @@ class Deputy:
         self._address: Address | None = None
         self._task: asyncio.Task[None] | None = None
         self._line: Line | None = None
+        self._listens = False  # it has greeted that line, unlike one of 0.6.0, which cannot read `InHand`
 
     @property
     def is_ready(self) -> bool:
         return self._line is not None and not self._line.channel.closed
 
     def tell(self, capture: InHand) -> None:
-        if self._line:
+        if self._line and self._listens:
             self._line.channel.send(capture)
 
     def move_to(self, address: Address | None, within: float = DEPUTY_SPREAD_SECONDS) -> None:
@@ -76,10 +77,13 @@ class Deputy:
                 await self._wait_on(await Line.dial(self._http, address, CONNECT_SECONDS, idle=True))
 
     async def _wait_on(self, line: Line) -> None:
-        self._line = line
+        self._line, self._listens = line, False
         async with AsyncExitStack() as unless_summoned:
             unless_summoned.push_async_callback(line.close)
             batch = await line.channel.receive_batch()
+            if batch and isinstance(batch[0], Beat):
+                self._listens = True
+                batch = batch[1:] or await line.channel.receive_batch()
             self._line = None
             if batch == [Summons()]:
                 unless_summoned.pop_all()

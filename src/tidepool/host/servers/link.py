@@ -75,7 +75,6 @@ class ControllerLink:
         self._near_brokers: Sequence[Address] = ()
         self._tasks = asyncio.TaskGroup()
         self._deputy = Deputy(http, self._tasks, self._answer_summons)
-        self._deputy_listens = False
         self._summoned: Line | None = None
         self._handshake_seconds = 0.0  # of the whole campus
         self._suggested: Sequence[Address] = ()  # by a broker or a redial, since the last welcome
@@ -131,7 +130,7 @@ class ControllerLink:
         for line, pulse in self._greeted.items():
             line.channel.send(message)
             pulse.keep_up()
-        if self._deputy_listens and isinstance(message, Holding) and message.proposal:
+        if isinstance(message, Holding) and message.proposal:
             self._deputy.tell(InHand(message.job, message.proposal.checkpoint))
 
     async def close(self) -> None:
@@ -330,7 +329,6 @@ class ControllerLink:
         pulse.sparing = welcome.sparing
         self._near_brokers = welcome.near_brokers
         self._handshake_seconds = welcome.deputy_within
-        self._deputy_listens = welcome.deputy_listens
         self._deputy.move_to(welcome.deputy, welcome.deputy_within)
         self._host.welcomed(welcome)
         self._serves_alone = welcome.is_alone
