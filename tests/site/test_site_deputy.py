@@ -1,6 +1,8 @@
 """A controller that is deputy for the campus north, played by hand."""
 
+import asyncio
 from random import Random
+from unittest.mock import MagicMock
 
 from msgspec.structs import replace
 
@@ -11,6 +13,7 @@ from tidepool.model.host_messages import Abort, Hello, InHand, Summons, Transfer
 from tidepool.model.job import Checkpoint, JobRecord, JobState, Placement, Stamp
 from tidepool.model.site_messages import Assign, ControllerAssignment, JobNews, Roster, Tell, ToCampus
 from tidepool.policy.tuning import Tuning
+from tidepool.site import server
 from tidepool.site.controller import ControllerCore, ToConnection
 from tidepool.site.waiting_room import MOST_UNANSWERED
 
@@ -118,3 +121,15 @@ def test_what_another_campus_has_booked_ends_with_its_controller():
     postings[1] = ControllerAssignment("south", 2, "west", yours=False)
     core.from_broker(Roster(tuple(postings), (), ()), 0.0)
     assert hear(copy_from("west")) == [Abort, Transfer]
+
+
+async def test_an_idle_line_gets_no_deadline_from_a_capture(monkeypatch):
+    monkeypatch.setattr(server, "ABANDON_SECONDS", 0.0)
+
+    async def deliver(take):
+        take(InHand("7", Checkpoint(1, 1, "root")))
+        await asyncio.sleep(0.01)
+
+    controller = MagicMock()
+    await server.Controller._listen_to_host(controller, MagicMock(deliver=deliver), None)
+    assert controller._core.host_has_capture.called

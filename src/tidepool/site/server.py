@@ -222,7 +222,7 @@ class Controller:
             except Exception as bug:  # the loop would only log it, and leave the core half changed
                 self._bug = bug
                 channel.abort()
-            if now > renew_at and not deadline.expired():
+            if greeted and now > renew_at and not deadline.expired():
                 renew_at = now + ABANDON_SECONDS / 2
                 deadline.reschedule(asyncio.get_running_loop().time() + ABANDON_SECONDS)
 

@@ -56,7 +56,9 @@ class Returns:
         if runner.in_touch and runner.is_leaving and instance and (is_alive or left_behind(job, instance)):
             return self._sees_off(job, runner, instance)
         ending = instance.ending if instance else None
-        if is_alive or (ending and ending.output and (ending.outcome.is_success or not parked_on(job, runner))):
+        if is_alive or (
+            ending and ending.output and (ending.outcome.is_success or not parked_on(job, runner))
+        ):
             return False  # it runs, or its own end has been handed in, and would drop no capture
         goes_for_good = runner.goes_for_good and not instance
         if (
