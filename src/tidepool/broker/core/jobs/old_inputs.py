@@ -19,9 +19,10 @@ def without_folders(old: Submission, request: RerunRequest) -> Submission:
             "This job has no record of which inputs came from that folder, as when an older client sent it. "
             "Name the mended files, or submit a new job.",
         )
-    gone = [each for each in old.sources if _is_given(each, request)]
-    whole = {each.folder for each in gone if not each.is_one_name}
-    gone = [each for each in gone if each.folder in whole]  # or what one had replaced would come back
+    folders = [each for each in old.sources if not each.is_one_name]
+    given = (each for each in request.sources if not each.is_one_name)
+    whole = {same.folder for new in given for same in _meant_by(new, folders, request)}
+    gone = [each for each in old.sources if each.folder in whole]  # with what was given by name from them
     kept = tuple(each for each in old.sources if each not in gone)
     bundles = {each.excerpt for each in gone} - {each.excerpt for each in kept}
     excerpts = (each for each in old.spec.excerpts if not (each.bundle and each.bundle.digest in bundles))
@@ -48,10 +49,14 @@ def with_merged_folders(old: Submission, request: RerunRequest) -> tuple[Submiss
     shared = {name for name in given if name.encode() in merged or max(given[name], own[name]) > 1}
     kept, added = list(old.spec.excerpts), []
     for new in (each for each in request.excerpts if each.lands_as in shared - {CONTENTS}):
-        places = _places_of(new, request.sources, request)
-        same = (
-            e for e in kept if e.lands_as == new.lands_as and places & _places_of(e, old.sources, request)
-        )
+        rivals = {
+            source: each
+            for each in kept
+            if each.lands_as == new.lands_as
+            for source in _sources_of(each, old.sources)
+        }
+        sources = _sources_of(new, request.sources)
+        same = (rivals[source] for each in sources for source in _meant_by(each, list(rivals), request))
         if not (replaced := next(same, None)):
             raise TidepoolError(
                 Code.CONFLICT,
@@ -65,9 +70,8 @@ def with_merged_folders(old: Submission, request: RerunRequest) -> tuple[Submiss
     return replace(old, spec=spec), replace(request, excerpts=rest)
 
 
-def _places_of(excerpt: Excerpt, sources: tuple[InputSource, ...], request: RerunRequest) -> set[str]:
-    own = (each for each in sources if excerpt.bundle and each.excerpt == excerpt.bundle.digest)
-    return {place for each in own for place in _spellings(each, request)}
+def _sources_of(excerpt: Excerpt, sources: tuple[InputSource, ...]) -> list[InputSource]:
+    return [each for each in sources if excerpt.bundle and each.excerpt == excerpt.bundle.digest]
 
 
 def _has_unrecorded_inputs(old: Submission) -> bool:
@@ -77,11 +81,11 @@ def _has_unrecorded_inputs(old: Submission) -> bool:
     return bool(old.spec.inputs and None not in recorded) or not folders <= recorded
 
 
-def _is_given(old: InputSource, request: RerunRequest) -> bool:
-    folders = (_spellings(each, request) for each in request.sources if not each.is_one_name)
-    return any(_spellings(old, request) & each for each in folders)
+def _meant_by(new: InputSource, old: list[InputSource], request: RerunRequest) -> list[InputSource]:
+    """Those from the very same folder. Only if there are none, as after a move, those spelt alike."""
+    same = [each for each in old if _spellings(each.folder, request) & _spellings(new.folder, request)]
+    return same or [each for each in old if _spellings(each.given, request) & _spellings(new.given, request)]
 
 
-def _spellings(source: InputSource, request: RerunRequest) -> set[str]:
-    plain = {source.folder, source.given} - {""}
-    return plain | {filled(each, request.row) for each in plain if request.row}
+def _spellings(path: str, request: RerunRequest) -> set[str]:
+    return {path, filled(path, request.row) if request.row else path} - {""}
