@@ -8,15 +8,16 @@ State: fixed for what Python reads. Compiled code and other programs are [7610](
 
 **First fix.** A call brings the names beside its modules. If it looks at one of those by the caller's path, it fails and says to use a relative one, even if it catches the error. `pkgutil` is told of the modules.
 
-**Fix.** That refused calls whose file was among the inputs. A call now also brings each input's path at home, and Python's opens, looks and listings of anything within one are led to the job's copy (`executor/job/home_paths.py`). They give the caller's paths back. The first fix still guards what was not sent.
+**Fix.** That refused calls whose file was among the inputs. A call now also brings each input's path at home, and Python's reads of any file within one are led to the job's copy (`executor/job/home_paths.py`). The first fix still guards what was not sent.
 
 | Not led there | Why |
 |---|---|
-| A folder above the inputs, or one that two inputs fill | Its listing would differ from home's in silence, which undid the attempt of 7610. |
-| Writes | They would seem to reach the caller's files. They fail, as before. |
+| Listings and searches | They were at first, which gave [wrong answers](11460-other-uses-of-paths-at-home.md). |
+| A folder that two inputs fill | It would differ from home's in silence. |
+| Writes | They would seem to reach the caller's files. They fail. |
 | The contents of a folder of over 1,000 names, given with a trailing slash | The names travel with each call. |
 
-**Wrong turn.** The guard on searches asked whether a path exists, and was now told that it does, so `data/../*` found nothing in silence. It asks the job's own files.
+**Wrong turn.** The guard on searches asked whether a path exists, and was now told that it does, so `data/../*` found nothing in silence.
 
 **Not chosen.** The job's directory at the caller's path would serve compiled code too, but another program's listing of it would lack the unsent files in silence.
 

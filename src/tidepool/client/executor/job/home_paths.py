@@ -1,18 +1,17 @@
-"""Lets a call read its inputs by the paths that they have at home, such as those made from `__file__`.
+"""Lets a call read its inputs' files by the paths that they have at home, such as those made from `__file__`.
 
-Only what lies within an input is led to the job's copy, so a folder that can be listed is whole. Writes are
-not, since they would seem to reach the caller's files.
+Only such reads are led to the job's copy. Any other use of those paths would differ from home's in silence,
+so the importer fails the call for it.
 """
 
 import builtins
 import io
 import os
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from functools import partial, wraps
 from typing import Any
 
 _WRITES = os.O_WRONLY | os.O_RDWR | os.O_CREAT | os.O_TRUNC
-_ABSENT = "/proc/absent"
 _exists = partial(os.access, mode=os.F_OK)
 
 
@@ -22,17 +21,18 @@ class HomePaths:
     def __init__(self, check: Callable[[object], None]) -> None:
         self._check, self._work, self._is_installed = check, os.getcwd(), False
         self._names: dict[str, str] = {}
+        self.followed = ""  # a path that the call has been led to believe in
 
     def lead(self, names: dict[str, str], must_check: bool) -> None:
-        """`names` has each input's name in the job. That of a folder whose contents were sent is empty."""
+        """`names` has each input's name in the job."""
+        self.followed = ""
         self._names = {path: name for path, name in names.items() if not _exists(path)}
         if (self._names or must_check) and not self._is_installed:
             self._is_installed = True
-            for name in ("stat", "lstat", "access", "readlink", "listxattr", "getxattr"):
+            for name in ("stat", "access", "listxattr", "getxattr"):
                 _replace(os, name, self._look)
             _replace(os, "open", self._open_descriptor)
-            _replace(os, "listdir", self._list)
-            _replace(os, "scandir", self._scan)
+            _replace(os, "lstat", self._only_check)  # or one input would resolve to two paths
             vars(builtins)["open"] = _replace(io, "open", self._open)
 
     def here(self, given: object) -> str | None:
@@ -42,16 +42,17 @@ class HomePaths:
         top = path = os.path.normpath(path)
         while top and top not in self._names:
             top = top.rpartition("/")[0]
-        if not top:
-            return None
-        if top != path and not self._names[top]:  # all that it holds at home has a name of its own
-            return _ABSENT
-        return os.path.join(self._work, self._names[top]) + path[len(top) :]
+        return os.path.join(self._work, self._names[top]) + path[len(top) :] if top else None
+
+    def _only_check(self, real: Callable[..., Any], path: Any, *more: Any, **options: Any) -> Any:
+        self._check(path)
+        return real(path, *more, **options)
 
     def _look(self, real: Callable[..., Any], path: Any, *more: Any, **options: Any) -> Any:
         if not (here := self.here(path)):
-            self._check(path)
-            return real(path, *more, **options)
+            return self._only_check(real, path, *more, **options)
+        if not here.endswith(".py"):  # which warnings and tracebacks read
+            self.followed = os.fspath(path)
         try:
             return real(here, *more, **options)
         except OSError as error:
@@ -61,7 +62,9 @@ class HomePaths:
     def _open_descriptor(
         self, real: Callable[..., Any], path: Any, flags: int, *more: Any, **how: Any
     ) -> Any:
-        return real(path if flags & _WRITES else self.here(path) or path, flags, *more, **how)
+        if flags & _WRITES or not self.here(path):
+            return real(path, flags, *more, **how)
+        return self._look(real, path, flags, *more, **how)
 
     def _open(self, real: Callable[..., Any], file: Any, mode: str = "r", *more: Any, **options: Any) -> Any:
         if not (self.here(file) and set(mode) <= set("rbt")):
@@ -70,44 +73,6 @@ class HomePaths:
         binary = getattr(opened, "buffer", opened)
         getattr(binary, "raw", binary).name = os.fspath(file)
         return opened
-
-    def _list(self, real: Callable[..., Any], path: Any = None) -> Any:
-        if not self.here(path):
-            return real(path)
-        return [name for name in self._look(real, path) if self.here(os.path.join(path, name)) != _ABSENT]
-
-    def _scan(self, real: Callable[..., Any], path: Any = None) -> Any:
-        if not self.here(path):
-            return real(path)
-        entries = (_Entry(each, os.path.join(path, each.name)) for each in list(self._look(real, path)))
-        return _Listing(each for each in entries if self.here(each.path) != _ABSENT)
-
-
-class _Entry:
-    def __init__(self, real: os.DirEntry[str], path: str) -> None:
-        self._real, self.path = real, path
-
-    def __getattr__(self, name: str) -> Any:
-        return getattr(self._real, name)
-
-    def __fspath__(self) -> str:
-        return self.path
-
-
-class _Listing(Iterator[_Entry]):
-    def __init__(self, entries: Iterator[_Entry]) -> None:
-        self._entries = entries
-
-    def __next__(self) -> _Entry:
-        return next(self._entries)
-
-    def __enter__(self) -> "_Listing":
-        return self
-
-    def close(self, *_: object) -> None:
-        """Its folder has been read already."""
-
-    __exit__ = close
 
 
 class _Builtin(partial[Any]):

@@ -8,7 +8,6 @@ import pkgutil
 import sys
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
-from glob import has_magic
 from importlib import import_module
 from importlib.abc import Loader
 from importlib.machinery import (
@@ -18,7 +17,7 @@ from importlib.machinery import (
     ModuleSpec,
     SourceFileLoader,
 )
-from itertools import islice, takewhile
+from itertools import islice
 from pathlib import Path, PurePath
 from traceback import walk_stack
 from types import ModuleType
@@ -31,9 +30,15 @@ from .lacking import Lacking, fatal_uses, is_stand_in, stand_in
 from .parcel import Imports
 from .unpickling import loads
 
-_NOT_HERE = "The job has no {}. Put it in `inputs`. To write it, or for compiled code, use a relative path."
+_NOT_HERE = "The job has no {}. Put it in `inputs`, and name it by a relative path."
 _LOOKS = {"open", "os.listdir", "os.scandir", "sqlite3.connect"}
 _SEARCHES = {"glob.glob", "os.walk", "pathlib.Path.glob", "pathlib.Path.rglob"}
+_CHANGES = {"os.chmod", "os.chown", "os.utime", "os.truncate", "os.link", "os.symlink", "os.mkdir"}
+_REMOVALS = {"os.remove", "os.rename", "os.rmdir", "shutil.rmtree"}
+_OTHER_USES = _LOOKS | _SEARCHES | _CHANGES | _REMOVALS
+_FINDERS = "importlib._bootstrap_external", "importlib.metadata", "pkgutil"  # they list folders of modules
+_PROGRAMS = {"subprocess.Popen", "os.system", "os.exec", "os.posix_spawn"}
+_NOT_FOR_PROGRAMS = "The job has no {} for the program that this call starts. Name inputs by relative paths."
 
 
 class _Folder:
@@ -85,8 +90,7 @@ class Importer(Loader):
             names = self._beside[str(folder)]
             is_at_home = path.suffix != ".py" if names is None else path.parts[len(folder.parts)] in names
             if is_at_home and str(path) not in self._beside and not _exists(path) and not _is_harmless():
-                fatal_uses.append(_NOT_HERE.format(path))
-                raise Lacking(fatal_uses[-1])
+                _fail(_NOT_HERE.format(path))
 
     def import_all(self) -> None:
         for name in self._imported:
@@ -101,21 +105,18 @@ class Importer(Loader):
         """A search of a folder that only the caller has would find nothing, and raise nothing."""
         if event in _LOOKS:
             self._require_not_at_home(arguments[0])
-        if (
-            event in _SEARCHES
-            and isinstance(arguments[0], str | PurePath)
-            and not self._is_sent(arguments[0])
-        ):
+        if event in _OTHER_USES:  # a read that was led shows the job's path
+            for path in filter(self._paths.here, arguments[:2]):
+                if not ("__pycache__" in str(path) or _is_harmless(_FINDERS)):
+                    _fail(_NOT_HERE.format(path))
+        if event in _PROGRAMS and self._paths.followed:  # which may reach it in a list, or on its input
+            _fail(_NOT_FOR_PROGRAMS.format(self._paths.followed))
+        if event in _SEARCHES and isinstance(arguments[0], str | PurePath):
             path, home = PurePath(arguments[0]), PurePath(self._home)
             top = PurePath(*path.parts[: len(home.parts) + 1])  # which may be there as `software`
             is_here = _exists(home, os.W_OK) or (top != home and _exists(top))
             if path.is_relative_to(home) and home.name and not is_here:
                 raise Lacking(_NOT_HERE.format(path))
-
-    def _is_sent(self, pattern: str | PurePath) -> bool:
-        """Whether the folder in which a search begins is an input."""
-        plain = takewhile(lambda part: not has_magic(part), PurePath(pattern).parts)
-        return bool(self._paths.here(PurePath(*plain)))
 
     def find_spec(self, name: str, path: object = None, target: object = None) -> ModuleSpec | None:
         if name not in self._sources:
@@ -187,17 +188,23 @@ class Importer(Loader):
         )
 
 
+def _fail(why: str) -> None:
+    fatal_uses.append(why)
+    raise Lacking(why)
+
+
 def _exists(path: str | PurePath, mode: int = os.F_OK, access: Callable[..., bool] = os.access) -> bool:
     """In the job itself, since `os.access` comes to lead home's paths to the inputs."""
     return access(path, mode)
 
 
-def _is_harmless() -> bool:
+def _is_harmless(also: tuple[str, ...] = ()) -> bool:
     """Whether the look is for the lines of a traceback or a warning, or only to spell a path out."""
     frames = (frame for frame, _ in islice(walk_stack(sys._getframe()), 8))
     places = ((each.f_globals.get("__name__", ""), each.f_code.co_name) for each in frames)
     return any(
-        module in ("linecache", "inspect") or name in ("resolve", "realpath") for module, name in places
+        module in ("linecache", "inspect", *also) or name in ("resolve", "realpath")
+        for module, name in places
     )
 
 
