@@ -146,7 +146,7 @@ async def test_a_summons_moves_the_host_on_the_idle_connection_and_ends_the_old_
 
 
 async def test_a_deputy_hears_of_captures_only_if_it_can_read_that(served):
-    link, host, channel, home, deputy = served
+    link, _, channel, home, deputy = served
     channel.send(Welcome(1, (home.address,), (), deputy=deputy.address))
     idle = await deputy.idle_calls.get()
     await until(lambda: link._deputy.is_ready)

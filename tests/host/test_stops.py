@@ -320,3 +320,11 @@ def test_and_its_host_stays_for_one_that_is_only_a_delta(cause, is_uploaded):
     assert stays(host, is_heard=False) == 600
     host.news(draft=FIRST, drafted_at=0.0)
     assert stays(host, is_heard=False) == 0
+
+
+def test_a_capture_that_cannot_be_taken_again_is_not_put_off_for_a_reboot():
+    host = running(seconds=195, time_limit=200.0)
+    assert host.step(events.SafePoint) == "Capture" and "Kill" in host.wait(6)
+    assert (host.tell(CAUSES["reboot"]), stays(host, is_heard=False)) == ("", 600)
+    proposal = Proposal(FIRST, Output(), (), 1, 1, 0.0, 195.0)
+    assert host.step(events.Captured, proposal, events.Copy(FIRST, 0, 0, in_memory=True)) == "PersistCopy"
