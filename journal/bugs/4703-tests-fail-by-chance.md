@@ -23,4 +23,6 @@ State: partly fixed. Found by independent review of 0.5.0. See also [the earlier
 
 `test_a_signal_during_the_exit_changes_nothing` failed once under load, with an exit of 139. That was [8100](8100-an-end-judged-before-its-exit-was-heard.md).
 
+`test_an_open_still_waits_for_its_own_fifo[cat d/a-sh -c 'seq 3 >c'-only given another mode]` failed once at 54ed0062, under a load of about 40. The snapshot was declined because the waiter's count of sleeps had changed, which harms no job. What woke it was not traced, and the test was left as it is.
+
 **No test.** These are faults of tests, which show only by chance.

@@ -4,6 +4,7 @@ import json
 import shutil
 
 from tests.acceptance.test_after_a_restore import BROKER, back_up, refusal, restore
+from tests.server.conftest import use_new_admin_token
 
 
 def test_a_job_that_the_first_backup_lacked_resumes_after_the_second(up):
@@ -25,6 +26,12 @@ def test_a_job_that_the_first_backup_lacked_resumes_after_the_second(up):
     restore(world)
     world.until(lambda: "has lost writes" in refusal(world.pool.client_file))
     world.run("broker", "recover", world.node(BROKER))
+
+    def is_heard():  # with the token that the recovery issues, as the manual's third step asks
+        use_new_admin_token(world.pool)
+        return not refusal(world.pool.client_file)
+
+    world.until(is_heard)
 
     def has_resumed():
         world.run("release", job, check=False)
