@@ -1,6 +1,6 @@
 # The cost of a message
 
-**Problem.** In [the third large run](where-the-time-goes.md#what-stands-in-the-way), nearly as much of the biggest controller's CPU went to sockets and messages as to decisions.
+**Problem.** In [the third large run](where-the-time-goes.md#what-stood-in-the-way-of-060), nearly as much of the biggest controller's CPU went to sockets and messages as to decisions.
 
 ## Where it went
 

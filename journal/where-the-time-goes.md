@@ -247,7 +247,7 @@ Hosts' disks are only sampled in such a run, so the three tested just 16, 13 and
 
 [A campus's stampede](campus-stampede.md) was run again too.
 
-## What stands in the way
+## What stood in the way of 0.6.0
 
 **Still one core for each campus.** The biggest controller was over 90% busy for 15 of the run's first 20 minutes, while the hosts' machines had half of their CPU left.
 
@@ -270,3 +270,83 @@ A fifth of the samples had broken stacks. Of the rest, nearly as much goes to so
 | A failover rebuilds everything | 3.1 s pass before anyone leads, and 5.4 more until the deputy has its hosts. [A deputy that follows the campus](failover-at-scale.md#what-was-missed) was not built. |
 | The deputy is still the campus with the thinnest uplink | That campus's own first save was the last, at 9.1 s |
 | The leader unpacks an ended job's record twice for each report about it | 18% of its samples while 20,000 jobs ended |
+
+## The rehearsal for the fourth run
+
+125 hosts and 944 jobs on 12 VMs, at the same density, with the code from before the speed work. It took 8 core-hours. Its servers were under half busy, and yet **a reboot took a median of 78 s.** So that much was never the servers'.
+Parking took until 28 s, agents were back at 45, their jobs were asked for at 49, and restoring took until 78, while the machines were 87% busy.
+
+On three cores here, a job of 10 MB then took 0.28 to 0.36 s of CPU to park and 0.30 to 0.34 to restore, and an agent 1.6 to 2.1 s to start, with the reading of its copies. For 190 jobs and 28 agents on four cores, starting and restoring are 25 to 31 s at that speed, after the 30 s off. The VMs took 48.
+Packing and unpacking are a tenth to a quarter of each, and the sandboxes and the engine a fifth to a quarter. Two savings were seen and left, since they help only tiny jobs on crowded machines: a size is estimated by packing up to 4 MB, and each job looks through all processes for an out-of-memory killer.
+
+## The fourth table, at 5399bbf5
+
+The same scenario and seed, on 120 VMs with 476 cores, of which the hosts had 440. About 8% of their CPU was stolen. It took 323 core-hours. It had most of [waiting is free](waiting-is-free.md), [one rate](one-rate.md), [remarks](remarks.md), [cheap placement](cheap-placement.md), and the work on [the leader](cost-of-the-leader.md) and on [messages](cost-of-a-message.md).
+The third table's figure is in brackets. That run was on other machines, and also lacked the bug fixes since 0.6.0.
+
+**The client began 48 s late,** since adding its 300 users took 77 s. So the class met younger jobs than before, and the storm came 9 s before the failover and not 60. Times of the first three rows count from the first submission.
+
+| Phase | Jobs | Limit; target | 50% | 90% | Last | One: median; p99 | Computing; sending; waiting for an order; for the ledger, % | Hosts' CPU; disk, % | Why the last were last |
+|---|--:|---|--:|--:|--:|---|---|---|---|
+| **The whole** | 20,012 | 1,050; 1,300 | 1,078 (1,117) | 1,188 (1,246) | **1,892** (1,880) | | | 35, to the end | The times fit the killed jobs that repeated up to 686 s |
+| Submission and start | 20,012 | 6; 12 from the last answer, which was **37** (90) | 37 (51) | 95 (129) | 144 (149) | From its answer: 1.8; 12 | 4; 0; 94; 1 | 58; 4 | The submissions took 107 s. Replicas filled the uplinks, and left the vaults a twentieth. |
+| First saves | 20,000 | 116; 230 | 143 (177) | 252 (496) | **319** (713) | 45; 165 (25; 221) | 7; 14; 78; 1 | 59; 4 | The labs' links, and late starts |
+| Later saves, outside faults | 70,165 | 0.2 each | | | | 2.7; 36 (2.6; 57) | 27; 30; 31; 11 | 54; 6 | The biggest campus's queues |
+| The class | 2,344 | 58; 116 | 52 (65) | 69 (86) | 115 (192) | 52; 81 (65; 121) | 3; 2; 92; 2 | 53; 4 | Many waited until their own hosts were lent again, at 60 s |
+| The cut-off campus's lab | 351 | 14 | 9.6 (18) | 18 (37) | 69 (77) | 9.6; 27 (18; 57) | 53; 7; 39; 1 | 42; 2 | The hosts' CPU: the busiest had none left |
+| The failover: sentinels' next saves | 12 | 2; 5 | | | **8.8** (12.6) | The first after 5.0 | | | The leader led at 2.9 s. A submission was taken at 3.4. |
+| 300 hosts lose power | 1,098 | 15; a median of 8, and 30 | **9.7** (17) | 31 (30) | **58** (66) | 9.7; 43 (17; 61) | 10; 6; 74; 10 | 44; 4 | Waiting for an order, with the controller 79% busy. It hit two fifths more jobs than before. |
+| 150 are killed and 50 paused | 1,075 | 6; 6, and 12 at p99 | **15** (18) | 88 (85) | 198 (184) | 15; **177** (18; 101) | 4; 4; 90; 2 | 63; 8 | They queued for the one lab with free slots, whose link was booked and half idle. The last met the reboot. |
+| Every host reboots | 19,984 | 71; 65 and 140 | **78** (111) | 100 (152) | **152** (183) | 78; 124 (111; 166) | 30; 0; 68; 1 | **82**; 12 | The median is the rehearsal's: the hosts' CPU. The last were behind the biggest controller, at 94%. |
+| Results | 22,012 | 0.1 each | | | | 1.8; 36 (2.4; 70) | 0; 81; 0; 19 | 54; 8 | Uploads |
+
+**All 22,012 answers were right. Lost time was 10.6%** (14.7), against a target of 7, and the median job's 8.7% (13.9). The pool committed 235,000 saves.
+The biggest controller was over 90% busy for **5** of the first 20 minutes (15), and at most 72% in each of the first ten. Only the class's target was met.
+
+| Work that was repeated after | Instances | Median; p99; worst, s |
+|---|--:|---|
+| A move | 641 (555) | **8.2**; 31; **213** (30; 190 at worst) |
+| The class | 1 of 2,316 | 2 at worst |
+| The reboot | 3 of 19,737 | 18 at worst. Their moves met it. |
+| The power-off | 1,098 | 154; 435; 494 |
+| The kills | 1,076 | 45; 680; 686 |
+
+`drills/spread/repeats.py` counts that from the hosts' steps. Its first version took a trial beside a paused host for a move, and its second counted a kill's loss again at each later move. The worst move is [11306](bugs/11306-line-is-closed-before-its-hosts-call.md).
+
+**The leader's vault crashed** at 1,351 s, through one of the new changes: [11404](bugs/11404-counting-objects-crashes-a-broker.md). The history checker held P2, P3, P4, usage and links. It found the crash, and the failover's 5 s broken. It timed a submission at 11.3 s, though another was taken at 3.4: the drill's own client went round to the dead broker.
+[Its other doubts](doubts-at-full-size.md) were three holders' claims, two repeats after orderly stops, 28 statuses of work at risk and 17 users' charges.
+
+| The biggest controller, % of samples | Starts and first saves | From 700 to 900 s | The reboot and after |
+|---|--:|--:|--:|
+| Its share of a core | 35 to 55 | 78 to 93 | 93 to 96 |
+| All its decisions | 46 | 46 | 37 |
+| Choosing runners; holders | 2; 6 (12; 17) | 5; 3 | 1; 2 |
+| Granting links | 11 | 5 | 9 |
+| Offering slots to jobs that wait to move | 2 | **22** | 1 |
+
+A fifth of the samples had broken stacks.
+
+### What was changed after it
+
+None of these has run at this size.
+
+| The run showed | Change | Its own sign |
+|---|---|---|
+| Submissions and inputs crawled | [Replicas wait for a rush of starts](bugs/11703-replicas-starve-new-jobs.md), and [a vault that is held back books part of the uplink](uplinks.md) | In a small real drill, starts took 7 s in place of 37 |
+| Offers to movers took 22% | [They are made only when a slot has come free](cheap-placement.md#offers-to-jobs-that-are-on-their-way) | 11.8% of the benchmark's core, then 2.4% |
+| A link was booked and half idle | [Queued restores overlap](cheap-placement.md#what-jobs-still-wait-for) | Simulated with real transfers' fixed cost: a median of 50 s, then 35 |
+| Moves repeated a save and a transfer | [The two overlap](waiting-is-free.md) | Half the repeated work, in one simulated run |
+| The new leader's early core blocked its loop | [It is built beside the loop](failover-at-scale.md) | Emulated, the worst save took 3.6 s |
+
+## What stands in the way
+
+| Missed | Cause | The measurement |
+|---|---|---|
+| The whole, and 7% of lost time | A reboot alone costs a job of 930 s over 7%, even at its limit. And jobs are saved as if they ran for hours, so a kill costs some of them 11 minutes. | 78 s of 930 are 8.4%. A tenth of the killed jobs repeated over 490 s. The least assumed hazard gives an interval of 630 s; that was calculated, and the long intervals were not traced. |
+| Starts | The vaults' share of the uplinks, which has since been raised | 12 submissions took 1.7 s before the first saves, and 4 to 10 s after. From its answer, the median job ran in 1.8 s. |
+| First saves | The largest lab's own link, which the limit ignores | [4.9 first saves a second leave it](waiting-is-free.md#what-stands-in-the-way) |
+| The power-off's and the kills' tails | The campus's free slots are behind one lab's link | [1.7 restores a second arrived, of 5 that it could carry](cheap-placement.md#what-jobs-still-wait-for), and 250 queued |
+| The reboot | The hosts' CPU, at seven times a real lab's density | The rehearsal's median was the same, with idle servers |
+| The failover | 2.9 s pass before anyone leads, and a save then takes as long as ever | [419](bugs/419-five-seconds-missed.md). Outside faults the median save took 2.7 s on these machines. |
+| Moves | A job runs on while its last changes travel | [11209](bugs/11209-a-move-repeats-work.md) |
+| No minute over 90% | A campus that has lost a lab saves far more often, and nothing counts the controller's core among what a save costs | 100 saves a second from 660 s on. No cause but the offers is over a ninth. [Compiling would take off about a third, and a process for connections a quarter](cost-of-a-message.md#two-further-designs). |
