@@ -129,7 +129,7 @@ def test_a_save_in_flight_as_the_agent_stops_is_followed_by_a_last_one(is_decide
         None,
         None if is_decided else FIRST,
     )
-    assert host.captured(SECOND) == "Kill"
+    assert host.captured(SECOND) == "Kill PersistCopy"  # its note, since no `Parked` came
     host.news(saved=saved(FIRST))
     host.news(saved=saved(SECOND))
     assert host.instance.ending.outcome.cause is Cause.LOST
