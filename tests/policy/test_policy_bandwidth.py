@@ -111,7 +111,8 @@ def test_transfers_under_way_follow_a_new_budget():
 
 
 @pytest.mark.parametrize("seed", range(40))
-def test_no_link_passes_its_budget_none_idles_and_every_transfer_gets_its_turn(seed):
+@pytest.mark.parametrize("is_quick", [False, True])
+def test_no_link_passes_its_budget_none_idles_and_every_transfer_gets_its_turn(seed, is_quick):
     chance, lab = Random(seed), Lab()
     links = [Link(str(number), chance.choice((10, 100, 300)) * MB) for number in range(6)]
     flows = []
@@ -127,7 +128,7 @@ def test_no_link_passes_its_budget_none_idles_and_every_transfer_gets_its_turn(s
                     chance.uniform(0, step),
                     path,
                     is_fixed=is_fixed,
-                    is_quick=seed % 2 and not is_fixed,
+                    is_quick=is_quick and not is_fixed,
                 )
             )
         elif flows and draw < 0.55:
