@@ -5,7 +5,9 @@ from tests.site.test_site_alone import cut_off, on_north
 from tests.site.test_site_drafts import record
 from tests.site.test_site_reboots import reboot
 from tidepool.host.core.events import PassedLimit
+from tidepool.model.host_messages import InstanceReport, Phase
 from tidepool.model.job import Cause, Outcome
+from tidepool.site.job import Job
 
 
 def test_a_job_that_passes_a_limit_in_an_outage_is_held_with_all_its_work():
@@ -50,3 +52,24 @@ def test_a_trial_that_only_its_campus_knew_of_outlasts_a_reboot_of_that_whole_ca
     pool.heal()
     pool.until(lambda: record(pool, job).epoch > trial.epoch, 400)
     assert pool.oracle.output(record(pool, job))[: len(trial.lines)] == trial.lines
+
+
+def test_that_draft_is_saved_though_its_host_has_an_instance_of_another_line(monkeypatch):
+    pool, job = on_north(grid("north", 4, 1), imitates_snapshots=True)
+    for _ in range(3):
+        pool.saved_job()
+    cut_off(pool)
+    pool.run(100)
+    lost = (run := pool.starts(job)[-1]).machine
+    lost.kill()
+    lost.lend(False)
+    lost.start()
+    stray, instance_on = InstanceReport("stray", Phase.FINISHING, None, 1999, 1.0), Job.instance_on
+
+    def with_stray(known, host):
+        return stray if (known.id, host.name) == (job, lost.node) else instance_on(known, host)
+
+    monkeypatch.setattr(Job, "instance_on", with_stray)
+    pool.run(30)
+    pool.heal()
+    pool.until(lambda: len(pool.oracle.output(record(pool, job))) >= len(run.lines) - 6, 100)

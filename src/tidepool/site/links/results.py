@@ -48,7 +48,8 @@ class Results:
 
     def step(self, job: Job, runner: Host | None) -> None:
         instance = job.instance_on(runner) if runner and runner.in_touch else None
-        if instance is None or instance.ending:
+        top = job.record.runner  # its host may have another instance, of a line that was never handed in
+        if instance is None or instance.ending or (top and instance.ticket != top.ticket):
             self._ask_for_carried_output(job)
         if runner and instance and instance.phase is Phase.FINISHING:
             self._pace(job, runner, Priority.RESTORE, instance.uploading)
