@@ -38,6 +38,7 @@ These are records of their time. [The manual](../README.md#the-manual) describes
 | | [failover-at-scale](failover-at-scale.md) | The same with 32,000 jobs: each step's CPU, the rush that a new controller caused, and why the deputy does not follow its campus |
 | | [cost-of-a-message](cost-of-a-message.md) | A controller's sockets, and what another process or a compiled core would gain |
 | | [where-the-time-goes](where-the-time-goes.md) | 20,000 real jobs behind NAT through seven faults: each phase beside its limit, and what it waited for |
+| | [doubts-at-full-size](doubts-at-full-size.md) | Which of the checker's doubts about such a run were real |
 | | [client](client.md), [web-page](web-page.md) | The API, the commands and the page |
 | | [steering](steering.md) | Priorities, edits, memory and disk that grow, and messages |
 | | [read-only-data](read-only-data.md) | Large inputs that are in no checkpoint |

@@ -6,10 +6,13 @@ import pytest
 from msgspec.structs import replace
 
 from drills.chaos.layout import MIB, Desktop, grid
+from drills.chaos.peers import Peers
+from drills.chaos.process import sleep
 from tests.chaos.scripted import LONG, Pool
 from tests.site.test_site_room import grown
 from tidepool.host.core.events import Lending
 from tidepool.model.fleet import CampusPlan
+from tidepool.model.host_messages import TransferFault
 
 
 @pytest.mark.parametrize(("unsaved_seconds", "is_saved"), [(10, False), (600, True)])
@@ -57,3 +60,53 @@ def test_a_job_whose_capture_cannot_leave_resumes_on_its_host_once_that_is_lent_
         machine.lend(True)
     pool.finish(job)
     pool.until_clean()
+
+
+@pytest.mark.parametrize("answer", ["a relay", "a later save"])
+def test_a_last_capture_is_awaited_though_an_earlier_copy_found_no_way(monkeypatch, answer):
+    pool = Pool(grid("north", 4, 2), imitates_snapshots=True)
+    job = pool.saved_job(checkpoint_every=10.0)
+    pool.until_saved(job)
+    first, receive, unreached = pool.starts(job)[0], Peers._receive, []
+    walled_until = held_until = 0.0
+
+    async def hinder(peers, session):
+        if pool.clock.now < walled_until and not (answer == "a relay" and unreached):
+            unreached.append(session)
+            await sleep(0.5)
+            return TransferFault.UNREACHABLE
+        while pool.clock.now < held_until and session.is_current:
+            await sleep(1.0)
+        return await receive(peers, session) if session.is_current else TransferFault.BROKEN
+
+    monkeypatch.setattr(Peers, "_receive", hinder)
+    walled_until = pool.clock.now + 15
+    if answer == "a later save":
+        pool.run(15)
+        pool.until_saved(job)
+    pool.run(3)
+    held_until = pool.clock.now + 45
+    agent, first.machine.is_lent, first.mishap = first.machine.agent, False, "its host was reclaimed"
+    agent.process.run(agent.tell, Lending(False, saves=True))
+    pool.until(lambda: len(pool.starts(job)) == 2)
+    assert unreached
+    assert pool.starts(job)[1].began_with == first.lines
+
+
+def test_a_last_capture_that_finds_no_way_at_all_is_not_awaited_for_minutes(monkeypatch):
+    pool = Pool(grid("north", 4, 2), imitates_snapshots=True)
+    job = pool.saved_job(checkpoint_every=10.0)
+    pool.until_saved(job)
+    pool.run(3)
+    first, meet = pool.starts(job)[0], Peers._meet
+
+    async def wall_in(peers, session):
+        if session.order.source.name != first.machine.node:
+            return await meet(peers, session)
+        await sleep(2.0)
+        return TransferFault.UNREACHABLE
+
+    monkeypatch.setattr(Peers, "_meet", wall_in)
+    agent, first.machine.is_lent, first.mishap = first.machine.agent, False, "its host was reclaimed"
+    agent.process.run(agent.tell, Lending(False, saves=True))
+    pool.until(lambda: len(pool.starts(job)) == 2, 30)

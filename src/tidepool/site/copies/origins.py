@@ -98,8 +98,9 @@ def _allowances(job: Job, lost: Host) -> tuple[float, float]:
 
 
 def is_walled_in(state: CampusState, job: Job) -> bool:
-    """A copy of it has lately found no way to its target."""
-    return not state.clock.reached(job.run.unreached_at + state.tuning.stay_seconds)
+    """A copy of it has lately found no way to its target, even by a relay, and no save has got out since."""
+    at = job.run.unreached_at
+    return at > job.save.saved_at and not state.clock.reached(at + state.tuning.stay_seconds)
 
 
 def left_behind(job: Job, instance: InstanceReport) -> Proposal | None:

@@ -2,7 +2,7 @@
 
 from math import inf
 
-from tidepool.model.host_messages import Ask, TransferFailed, TransferFault
+from tidepool.model.host_messages import Ask, TransferFailed
 from tidepool.model.job import FINAL_STATES, JobState
 from tidepool.model.site_messages import CatchUp
 from tidepool.site.copies.keeper import Keeper
@@ -67,8 +67,6 @@ class Reconciler:
     def transfer_failed(self, job: Job, reporter: Host, failure: TransferFailed) -> None:
         """Of a checkpoint, or of inputs, whose id is their rendezvous's token."""
         self._transfers.failed(job, reporter, failure)
-        if failure.fault is TransferFault.UNREACHABLE:
-            job.run.unreached_at = self._state.clock.now
         if self._inputs.is_too_slow(job, failure):
             self._inputs.give_up_sharer(job)
             self._candidates.abandon(job)
