@@ -133,3 +133,9 @@ def test_nor_do_the_rotations_that_the_job_then_makes_again(header, lines):
 def test_a_log_that_goes_otherwise_after_such_a_restore_is_shown_from_there():
     states = [(1, b"a\nb\n"), (1, b"c\n"), (2, b"a\n"), (2, b"a\nB\n"), (2, b"C\n"), (2, b"a\n")]
     assert followed(states) == b"a\nb\nc\nB\nC\na\n"
+
+
+def test_a_restore_to_before_what_is_remembered_joins_no_two_lines(monkeypatch):
+    monkeypatch.setattr("tidepool.client.live.REMEMBERED_BYTES", 1003)
+    shown = followed([(1, LONG), (2, LONG[:10]), (2, LONG), (2, LONG + b"2000\n")])
+    assert set(shown.split()) == {*LONG.split(), b"2000"} and shown.endswith(b"\n2000\n")

@@ -266,6 +266,8 @@ class Follower:
             self._given += self._ahead[1]
             self._ahead = None
         excess = min(max(len(self._given) - REMEMBERED_BYTES, 0), self._checked)
+        # From a line's start, or passing over it after a restore would join two lines.
+        excess = self._given.rfind(b"\n", 0, excess) + 1 or excess * (excess > REMEMBERED_BYTES)
         del self._given[:excess]
         self._start, self._checked = self._start + excess, self._checked - excess
 
