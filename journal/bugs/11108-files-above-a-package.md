@@ -6,8 +6,8 @@ State: fixed. Found by an independent check of the fix of 11028.
 
 **Cause.** The guard of [11028](11028-files-beside-a-module.md) knew only folders that hold a module, watched only `stat`, and excused every `.py`.
 
-**Fix.** It covers the script's folder, those that hold packages, and those calls. Such a call fails and names the file, unless that is an input, which the later fix of 11028 lets it read.
+**Fix.** It covers the script's folder, those that hold packages, and those calls. Such a call now fails and names the file. That it cannot be right is still 11028.
 
-**Cost.** Folders above all those are not watched.
+**Cost.** A call that tries the caller's path first and a relative one next fails too. Folders above all those are not watched.
 
 **Test.** `test_a_call_gives_what_it_would_at_home[files above a package]`.

@@ -8,6 +8,4 @@ State: open. Found by independent testing of connectors.
 
 **Attempt, undone.** We gave jobs a link at each input's path at home, by way of the links that software has. The test passed. But the links' parents then existed, so with `data/a` as an input, a search of `data/b` returned nothing where it now raises. That turns a failure into a wrong answer. It also took the place of the user's own `software`. Nothing was tried for the other three programs, which need features.
 
-**Partly fixed.** Python itself now [reads inputs by those paths](11028-files-beside-a-module.md). Compiled code and other programs still find nothing there.
-
-**Test.** The expected failure `test_a_call_gives_what_it_would_at_home[absolute path for another program]`.
+**Test.** The expected failure `test_a_call_gives_what_it_would_at_home[absolute path]`.

@@ -12,14 +12,13 @@ from pathlib import Path
 from types import FunctionType, ModuleType
 from typing import Any
 
-from tidepool.client.executor.inputs import MOST_NAMES, names_in_a_job
 from tidepool.client.executor.job.graph import CACHED, Graph, Reading, in_libraries
 from tidepool.client.executor.job.parcel import Imports, Parcel, Source, State, Variable
 from tidepool.client.executor.own_modules import OwnModules, imports_of_file
 from tidepool.client.executor.pickler import Arguments, Pickler, optional
 from tidepool.client.executor.settings import generator_settings, library_settings
-from tidepool.client.inputs import Inputs
 
+MOST_NAMES = 1000
 SMALL_BYTES = 16 << 10  # a value that also travels alone, in case the statement that makes it fails
 
 
@@ -27,14 +26,8 @@ class Function:
     """Packed once for all the calls of a `map`, unless it `is_lazy` or their arguments bring more code."""
 
     def __init__(
-        self,
-        function: Callable[..., Any],
-        software: Path | None,
-        initializer: object,
-        inputs: Inputs,
-        is_lazy: bool = False,
+        self, function: Callable[..., Any], software: Path | None, initializer: object, is_lazy: bool = False
     ) -> None:
-        self._inputs = inputs
         self._function, self._initializer, self._software = function, initializer, software
         self._is_lazy, self.parcel, self.has_inputs = is_lazy, b"", False
         self.to_come: list[object] = []  # the arguments of all the calls, if they are known
@@ -71,8 +64,8 @@ class Function:
         in_libraries.cache_clear()
         value = self._function, [*library_settings(), *self._generators], self._initializer, defined
         _with_definitions(trial := Pickler(self._own), value)
-        names, inputs = {*trial.modules, *modules}, names_in_a_job(self._inputs)
-        while more := (packing := _Packing(self._own, value, names, inputs)).further_modules():
+        names = {*trial.modules, *modules}
+        while more := (packing := _Packing(self._own, value, names)).further_modules():
             names |= more
         self._modules, self._defined, self._has = modules, defined, packing.objects
         if packing.parcel != self.parcel:  # or calls would keep many copies of it
@@ -81,7 +74,7 @@ class Function:
 
 
 class _Packing:
-    def __init__(self, own: OwnModules, value: object, modules: set[str], inputs: dict[str, str]) -> None:
+    def __init__(self, own: OwnModules, value: object, modules: set[str]) -> None:
         first = _imported_by_the_script(own)
         self._own, self._graph, self.sources = own, Graph(own), own.sources({*first, *modules})
         others = (name for name in reversed(list(sys.modules)) if name in self.sources and sys.modules[name])
@@ -95,9 +88,7 @@ class _Packing:
         # The last goes first, as each variable must bring those of its objects that later ones name.
         states = [self._state(*each) for each in reversed(owners)][::-1]
         classes = Pickler(own).pickled([optional(each) for each in self._classes.values()])
-        imports = Imports(
-            self.sources, imported, self._small_values, os.getcwd(), _beside(self.sources), inputs
-        )
+        imports = Imports(self.sources, imported, self._small_values, os.getcwd(), _beside(self.sources))
         self.parcel = pickle.dumps(Parcel(imports, classes, states, function))
 
     def further_modules(self) -> set[str]:

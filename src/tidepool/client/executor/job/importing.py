@@ -8,6 +8,7 @@ import pkgutil
 import sys
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
+from functools import wraps
 from importlib import import_module
 from importlib.abc import Loader
 from importlib.machinery import (
@@ -25,7 +26,6 @@ from typing import Any
 
 from ...sent_files import SentFiles
 from .generators import SeededGenerators
-from .home_paths import HomePaths
 from .lacking import Lacking, fatal_uses, is_stand_in, stand_in
 from .parcel import Imports
 from .unpickling import loads
@@ -33,12 +33,6 @@ from .unpickling import loads
 _NOT_HERE = "The job has no {}. Put it in `inputs`, and name it by a relative path."
 _LOOKS = {"open", "os.listdir", "os.scandir", "sqlite3.connect"}
 _SEARCHES = {"glob.glob", "os.walk", "pathlib.Path.glob", "pathlib.Path.rglob"}
-_CHANGES = {"os.chmod", "os.chown", "os.utime", "os.truncate", "os.link", "os.symlink", "os.mkdir"}
-_REMOVALS = {"os.remove", "os.rename", "os.rmdir", "shutil.rmtree"}
-_OTHER_USES = _LOOKS | _SEARCHES | _CHANGES | _REMOVALS
-_FINDERS = "importlib._bootstrap_external", "importlib.metadata", "pkgutil"  # they list folders of modules
-_PROGRAMS = {"subprocess.Popen", "os.system", "os.exec", "os.posix_spawn"}
-_NOT_FOR_PROGRAMS = "The job has no {} for the program that this call starts. Name inputs by relative paths."
 
 
 class _Folder:
@@ -60,21 +54,38 @@ class _Folder:
 
 class Importer(Loader):
     def __init__(self, imports: Imports, generators: SeededGenerators) -> None:
-        self._sources, self._imported, self._small_values, self._home = imports[:4]
+        self._sources, self._imported, self._small_values, self._home, self._beside = imports
         self._generators, self._files = generators, SentFiles(os.getcwd())
         self._borrowed: dict[tuple[str, str], bytes | None] = {}  # the small values that an import wanted
-        self._beside: dict[str, list[str] | None] = {}
-        self._paths = HomePaths(self._require_not_at_home)
         sys.meta_path.insert(0, self)
         sys.addaudithook(self._on_event)
+        self._is_watching = False
 
-    def watch(self, imports: Imports) -> None:
-        """From now on a look at an unsent file beside a module fails the call, which might go on without it.
+    def watch(self, beside: dict[str, list[str] | None]) -> None:
+        """From now on a look at a file beside a module fails the call, which might go on without it.
 
         What an import made of one has been compared with the caller's.
         """
-        self._beside = {folder: names for folder, names in imports.beside.items() if not _exists(folder)}
-        self._paths.lead(imports.inputs, must_check=bool(self._beside))
+
+        def watched(real: Callable[..., Any]) -> Callable[..., Any]:
+            @wraps(real)
+            def look(path: Any, *more: Any, **options: Any) -> Any:
+                self._require_not_at_home(path)
+                return real(path, *more, **options)
+
+            for functions in (
+                os.supports_fd,
+                os.supports_dir_fd,
+                os.supports_follow_symlinks,
+                os.supports_effective_ids,
+            ):
+                functions.update([look] * (real in functions))
+            return look
+
+        self._beside = {folder: names for folder, names in beside.items() if not _exists(folder)}
+        if self._beside and not self._is_watching:
+            vars(os).update({name: watched(getattr(os, name)) for name in ("stat", "lstat", "access")})
+            self._is_watching = True
 
     def get_data(self, path: str) -> bytes:
         """Without this, `pkgutil.get_data` would give None."""
@@ -90,7 +101,8 @@ class Importer(Loader):
             names = self._beside[str(folder)]
             is_at_home = path.suffix != ".py" if names is None else path.parts[len(folder.parts)] in names
             if is_at_home and str(path) not in self._beside and not _exists(path) and not _is_harmless():
-                _fail(_NOT_HERE.format(path))
+                fatal_uses.append(_NOT_HERE.format(path))
+                raise Lacking(fatal_uses[-1])
 
     def import_all(self) -> None:
         for name in self._imported:
@@ -103,18 +115,12 @@ class Importer(Loader):
 
     def _on_event(self, event: str, arguments: tuple[Any, ...]) -> None:
         """A search of a folder that only the caller has would find nothing, and raise nothing."""
-        if event in _LOOKS:
+        if event in _LOOKS and self._is_watching:
             self._require_not_at_home(arguments[0])
-        if event in _OTHER_USES:  # a read that was led shows the job's path
-            for path in filter(self._paths.here, arguments[:2]):
-                if not ("__pycache__" in str(path) or _is_harmless(_FINDERS)):
-                    _fail(_NOT_HERE.format(path))
-        if event in _PROGRAMS and self._paths.followed:  # which may reach it in a list, or on its input
-            _fail(_NOT_FOR_PROGRAMS.format(self._paths.followed))
         if event in _SEARCHES and isinstance(arguments[0], str | PurePath):
             path, home = PurePath(arguments[0]), PurePath(self._home)
             top = PurePath(*path.parts[: len(home.parts) + 1])  # which may be there as `software`
-            is_here = _exists(home, os.W_OK) or (top != home and _exists(top))
+            is_here = os.access(home, os.W_OK) or (top != home and os.path.exists(top))
             if path.is_relative_to(home) and home.name and not is_here:
                 raise Lacking(_NOT_HERE.format(path))
 
@@ -188,23 +194,16 @@ class Importer(Loader):
         )
 
 
-def _fail(why: str) -> None:
-    fatal_uses.append(why)
-    raise Lacking(why)
+def _exists(path: str | PurePath, access: Callable[..., bool] = os.access) -> bool:
+    return access(path, os.F_OK)
 
 
-def _exists(path: str | PurePath, mode: int = os.F_OK, access: Callable[..., bool] = os.access) -> bool:
-    """In the job itself, since `os.access` comes to lead home's paths to the inputs."""
-    return access(path, mode)
-
-
-def _is_harmless(also: tuple[str, ...] = ()) -> bool:
+def _is_harmless() -> bool:
     """Whether the look is for the lines of a traceback or a warning, or only to spell a path out."""
     frames = (frame for frame, _ in islice(walk_stack(sys._getframe()), 8))
     places = ((each.f_globals.get("__name__", ""), each.f_code.co_name) for each in frames)
     return any(
-        module in ("linecache", "inspect", *also) or name in ("resolve", "realpath")
-        for module, name in places
+        module in ("linecache", "inspect") or name in ("resolve", "realpath") for module, name in places
     )
 
 

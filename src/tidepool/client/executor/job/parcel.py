@@ -17,7 +17,6 @@ class Imports(NamedTuple):
     small_values: dict[tuple[str, str], bytes]  # by module and name, in case what makes one fails in the job
     home: str  # the caller's folder
     beside: dict[str, list[str] | None]  # the other names in each module's folder, unless they are many
-    inputs: dict[str, str]  # their names in the job, by their paths at home
 
 
 class Variable(NamedTuple):

@@ -57,7 +57,7 @@ class _Process:
         self._function, settings, self._initializer, of_arguments = pickles.load()
         vars(main).update(of_arguments | pickles.load())
         apply_settings(settings)
-        self.importer.watch(parcel.imports)
+        self.importer.watch(parcel.imports.beside)
         generators.of_libraries(self._own)  # once, and not in each fork
         is_pure = not self._initializer and purity.is_pure(self._function)
         self._is_pure = is_pure and purity.has_only_pythons_codecs()
