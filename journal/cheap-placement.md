@@ -79,6 +79,7 @@ Now moves are left out, and restores are looked at when a slot has come free, or
 - **That the load needed running counts.** They would be kept up in five places. With change 4 it takes under 2% of the core during the reboot.
 - **That parts of a lab could compete as labs do.** Labs are compared without the loss for a host where the job has failed, so such a host won if it had more cores free. No test or seed showed that. It was found by reading, after the week had written more on three seeds of three.
 - **That restores had only half of the busy link below.** That was inferred from a count of jobs. Measured on the link, they have 83%.
+- **That only the links need to know of a first copy.** A job weighed nothing on its holders' disks until it was saved, so jobs that began together all chose the same free hosts, whose budgets for writes then spaced out their saves. That was always so, but it grew worse with the quicker transfers and with the changes here. For `test_saves_use_a_budget_for_writes_and_do_not_pass_it` on seeds 1 to 10, a host wrote 45 to 59 GB a day before them, and then 38 to 60 (means 53 and 48). Now such a job counts on its holders' disks from the start, by its size: 47 to 61 GB (mean 55).
 
 ## What it costs
 
