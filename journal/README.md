@@ -5,7 +5,7 @@ These are records of their time. [The manual](../README.md#the-manual) describes
 
 | Theme | Entry | Decides |
 |---|---|---|
-| Aim | [main-job](main-job.md), [baseline](baseline.md), [release-0.5](release-0.5.md), [checking-0.5.1](checking-0.5.1.md), [checking-0.6](checking-0.6.md), [checking-the-fixes](checking-the-fixes.md) | What is measured, against what, and what was run for a release |
+| Aim | [main-job](main-job.md), [baseline](baseline.md), [release-0.5](release-0.5.md), [checking-0.5.1](checking-0.5.1.md), [checking-0.6](checking-0.6.md), [checking-the-fixes](checking-the-fixes.md), [seeds-beside-the-speed-work](seeds-beside-the-speed-work.md) | What is measured, against what, and what was run for a release |
 | Shape | [shape](shape.md) | A broker, a controller for each campus, and hosts that report states |
 | | [what-counts-as-saved](what-counts-as-saved.md) | Two holders, output with its checkpoint, and when a copy may go |
 | | [work-at-risk](work-at-risk.md) | Dating a safe point without comparing clocks |
