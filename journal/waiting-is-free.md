@@ -60,7 +60,7 @@ Seven hours of the teaching week's twin lost 3.00, 1.89 and 2.24% on seeds 14010
 
 ## What stands in the way
 
-In [the fourth real run](where-the-time-goes.md), at 5399bbf5, nine tenths of the first saves were done by 227 s and the last by 294. Moves repeated a median of 14.5 s: about 7 for the save, 6 for its way to the next host, and 3 for the restore. That run lacked the change that overlaps the first two.
+In [the fourth real run](where-the-time-goes.md), at 5399bbf5, nine tenths of the first saves were done 227 s after the first capture, and the last after 294. Moves repeated a median of 8.2 s. A first count, which missed half of them, gave 14.5: about 7 for the save, 6 for its way to the next host, and 3 for the restore. That run lacked the change that overlaps the first two.
 
 **The biggest lab's link.** The table's limit of 116 s spreads all copies over all labs. But each first save must leave its own lab, and a tenth of the jobs run in one. With a lab of 210 hosts on that link of 1 Gbit/s, first saves and their deltas kept it 99% booked, and left at 4.9 a second.
 At that rate 230 s are enough for about 1,100 jobs of 10 MB, whatever the controller does. Only placing fewer new jobs there would help.

@@ -6,7 +6,7 @@ State: open only for the way of its last changes. It costs time, and no answer.
 
 **Cause.** The job ran on while its whole copy queued, and then resumed from that copy.
 
-**Fix.** [The whole copy goes ahead](../waiting-is-free.md), and the job leaves from a later save. In the benchmark of a busy controller, about 200 moves repeated 1.3 s each, and 4 at worst. Before, they repeated 58 s each, and 142 at worst. With 20,000 real jobs the median was 14.5 s, before the last changes went to the next host beside the holders. The cost is a second save.
+**Fix.** [The whole copy goes ahead](../waiting-is-free.md), and the job leaves from a later save. In the benchmark of a busy controller, about 200 moves repeated 1.3 s each, and 4 at worst. Before, they repeated 58 s each, and 142 at worst. With 20,000 real jobs the median was 8.2 s, before the last changes went to the next host beside the holders. The cost is a second save.
 
 A capture that was dated a few milliseconds before its order also caused a needless save, which doubled that drain's time.
 
