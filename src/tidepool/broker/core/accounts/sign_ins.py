@@ -44,6 +44,8 @@ class SignIns:
         for domain, _, group in (name.partition("/") for name in ledger.raw(Table.GROUP_HOME)):
             self._homes.setdefault(group, set()).add(domain)
         accounts.on_revoke = self._note_revoked
+        if ledger.raw(Table.MERGED) and not outbox.halt:
+            self._settle_merged()
 
     @property
     def view(self) -> Providers:
@@ -204,4 +206,20 @@ class SignIns:
             domain = self._domain_of(account.name)
             is_outsider = domain and domain not in namers[account.group.casefold()]
             if is_outsider and self._has_a_providers_group(account.name):
-                self._accounts.set_user(UserRequest(account.name, group=""))
+                self._put_out(account.name)
+
+    def _settle_merged(self) -> None:
+        """A merge brings providers and claims to groups that this ledger's sign-ins knew nothing of."""
+        self._settle_homes()
+        self._end_sharing()
+        for account in self._accounts.in_groups(self._homes.keys() - self._namers().keys()):
+            domain = self._domain_of(account.name)
+            is_contested = domain and self._homes[account.group.casefold()] - {domain}
+            if is_contested and self._has_a_providers_group(account.name):
+                self._put_out(account.name)
+
+    def _put_out(self, user: UserName) -> None:
+        """If an administrator puts her back, that is then known to be his choice."""
+        self._accounts.set_user(UserRequest(user, group=""))
+        if known := self._subjects.get(user):
+            self._store(user, replace(known, group=""))
