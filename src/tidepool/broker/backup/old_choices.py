@@ -3,10 +3,12 @@
 As with settings, what only that ledger changed is taken. If both changed it, the pool's stands.
 """
 
+from collections.abc import Callable
+from functools import cache, partial
 from typing import Any, NamedTuple, TypeVar
 
 from msgspec import Struct
-from msgspec.msgpack import encode
+from msgspec.msgpack import decode, encode
 from msgspec.structs import astuple, replace
 
 from tidepool.broker.core.jobs import transitions
@@ -18,7 +20,7 @@ from tidepool.broker.ledger.interface import Record
 from tidepool.model.job import FINAL_STATES, JobRecord, JobState
 from tidepool.model.reasons import Reason
 from tidepool.model.spec import Resources
-from tidepool.model.views import EditRequest, ReleaseRequest
+from tidepool.model.views import EditRequest, InstanceView, ReleaseRequest
 
 S = TypeVar("S", bound=Struct)
 
@@ -59,8 +61,9 @@ def choices_to_take(
             continue
         first = before.family(number)
         submitted = Submission(our.submission.user, our.submission.spec, our.submission.at)
-        picker = _Picker(_Sides(first or Family.of(number, submitted), our, their), is_sure=first is not None)
-        if changes := picker.writes(floors):
+        sides = _Sides(first or Family.of(number, submitted), our, their)
+        picker = _Picker(sides, floors, partial(_ends_only_here, here, there, number), first is not None)
+        if changes := picker.writes():
             if volume and volume.key not in writes:
                 writes |= {volume.key: None, **dict(rows_in(volume))}
             writes |= changes
@@ -68,14 +71,28 @@ def choices_to_take(
     return writes, left
 
 
+def _ends_only_here(here: StoredJobs, there: StoredJobs, number: int) -> dict[str, list[str]]:
+    """By each history's key, how the instances ended that only this pool has started or seen end."""
+    theirs, ends = there.rows(number), {}
+    for key, row in here.rows(number).items():
+        if key.startswith(Table.HISTORY.key("")):
+            known = decode(theirs[key], type=list[InstanceView]) if key in theirs else []
+            ends[key] = [each.ended for each in decode(row, type=list[InstanceView]) if each not in known]
+    return ends
+
+
 class _Picker:
-    def __init__(self, sides: _Sides, is_sure: bool) -> None:
+    def __init__(
+        self, sides: _Sides, floors: Floors, own_ends: Callable[[], dict[str, list[str]]], is_sure: bool
+    ) -> None:
         self._sides = sides
+        self._floors = floors
+        self._own_ends = cache(own_ends)
         self._is_sure = is_sure
         self.has_left_some = False
 
-    def writes(self, floors: Floors) -> dict[str, bytes]:
-        _, ours, theirs = self._sides
+    def writes(self) -> dict[str, bytes]:
+        (_, ours, theirs), floors = self._sides, self._floors
         new, writes = Family.of(ours.number, self._submission()), {}
         if new.submission != ours.submission:
             writes[Table.SUBMISSION.key(str(ours.number))] = encode(new.submission)
@@ -115,8 +132,21 @@ class _Picker:
             return ours
         if theirs.hold not in ("", *_BY_HAND):  # the pool will find that out for itself
             theirs = replace(theirs, hold=common.hold)
+        if self._is_sure and ours.hold == common.hold != theirs.hold and self._was_changed_back(task, ours):
+            theirs, self.has_left_some = replace(theirs, hold=ours.hold), True
         self.has_left_some |= not self._is_sure and ours.hold in _BY_HAND and not theirs.hold
         return self._pick(common, ours, theirs)
+
+    def _was_changed_back(self, task: int, ours: _Choices) -> bool:
+        """Whether the pool may have released it and held it again, or has held it and released it."""
+        record, first = self._sides.ours.records.get(task), self._sides.common.records.get(task)
+        if not isinstance(record, JobRecord):
+            return bool(ours.hold)  # nothing would show it
+        ends = self._own_ends().get(Table.HISTORY.key(record.id), [])
+        if not ours.hold:
+            return any(hold in end for end in ends for hold in _BY_HAND)
+        parted_at = max(self._floors.version, first.version if isinstance(first, JobRecord) else 0)
+        return bool(ends) or record.version >= parted_at + 2  # a release and a hold add one each
 
     def _pick(self, common: S, ours: S, theirs: S) -> S:
         fields: list[tuple[Any, ...]] = list(zip(*map(astuple, (common, ours, theirs)), strict=True))
