@@ -3,14 +3,14 @@
 import msgspec
 import pytest
 
-from tests.broker_core.harness import Pool
+from tests.broker_core.harness import SIGNER, Pool
 from tests.server import test_repeated_restores
 from tests.server.test_repeated_restores import keep_ledger, restore
 from tests.server.test_restore import back_up
 from tidepool.broker.vault.disk import Disk
 from tidepool.broker.vault.namespace import Namespace
-from tidepool.files import blobs
-from tidepool.model.job import Output
+from tidepool.files import blobs, segments
+from tidepool.model.job import Head, Output, Stream
 from tidepool.model.views import UserRequest
 
 broker = test_repeated_restores.broker
@@ -25,6 +25,12 @@ def freeze(pool, *prefixes):
     name = f"{pool.core.stamp().sequence}-{digest}"
     pool.ledger |= {"format": b"2", f"cold/{name}": b"1"}
     return name, blob
+
+
+def save_output(pool, job):
+    head, _ = segments.extend(Head(), b"later")
+    receipt = SIGNER.segment(job, Stream.STDOUT, Head(), head)
+    assert not pool.save(job, output=Output(head), receipts=(receipt,))
 
 
 def ended(pool):
@@ -78,3 +84,19 @@ def test_a_task_whose_end_is_lost_is_held_though_others_of_its_array_run(broker,
     freeze(pool, f"job/{array}.0")
     restore(pool, backup, tmp_path / "new", keep_ledger(pool, tmp_path / "old"))
     assert [pool.status(f"{array}.{task}").state for task in range(2)] == ["held", "queued"]
+
+
+@pytest.mark.parametrize("is_held", [False, True])
+def test_a_job_that_has_saved_since_the_backup_is_named_and_gets_no_twin(broker, tmp_path, is_held):
+    pool = Pool()
+    job = pool.running()
+    backup = back_up(pool, broker, tmp_path / "backup")
+    save_output(pool, job)
+    if is_held:
+        pool.core.control.hold("ada", job)
+    saved = pool.record(job).checkpoint
+    freeze(pool)
+    summary = restore(pool, backup, tmp_path / "new", keep_ledger(pool, tmp_path / "old"))
+    assert not any(key.startswith("twin/") for key in pool.ledger)
+    assert any(f"latest output of 1 job: {job}." in each for each in summary.warnings)
+    assert (pool.record(job).checkpoint, pool.record(job).state == "held") == (saved, is_held)

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 from tests.broker_core.harness import Pool, commit, refused
 from tests.broker_core.test_core_datasets import listed, put
+from tests.broker_core.test_core_sign_ins import ADA, EVE, sign_in
 from tests.server import test_old_folders, test_restore
 from tests.server.test_old_folders import restored
 from tests.server.test_restore import back_up
@@ -39,6 +40,7 @@ from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.formats import Format
 from tidepool.model.job import Gap, Head, Output, Stream
 from tidepool.model.platforms import ANYWHERE
+from tidepool.model.sign_in import Provider
 from tidepool.model.site_messages import SiteHello
 from tidepool.model.spec import Bundle
 from tidepool.model.views import EditRequest, JoinGrant, Member, RerunRequest, Role, UserRequest
@@ -471,8 +473,10 @@ def test_a_second_restore_takes_the_default_image_that_only_the_old_ledger_has(b
     assert storage.default_image == FILES and storage.has_inputs("ada", FILES) and not summary.warnings
 
 
-@pytest.mark.parametrize("is_removed", [True, False])
-def test_a_second_restore_does_not_share_a_dataset_that_was_withdrawn_since(broker, tmp_path, is_removed):
+@pytest.mark.parametrize(("is_same", "is_removed"), [(True, True), (False, True), (False, False)])
+def test_a_second_restore_does_not_share_a_dataset_that_was_withdrawn_since(
+    broker, tmp_path, is_same, is_removed
+):
     pool = Pool()
     for user in ("ada", "bob"):
         pool.core.accounts.set_user(UserRequest(user, group="Lab"))
@@ -482,9 +486,101 @@ def test_a_second_restore_does_not_share_a_dataset_that_was_withdrawn_since(brok
     put(pool, "ada", "patients", FILES, group="Lab")
     late = keep_ledger(pool, tmp_path / "late")
     restore(pool, backup, tmp_path / "first", is_served=True)
-    put(pool, "ada", "patients", Bundle("2" * 64, 0))
+    if is_same:
+        put(pool, "ada", "patients", FILES, group="Lab")
+    else:
+        put(pool, "ada", "patients", Bundle("2" * 64, 0))
     if is_removed:
         pool.core.datasets.remove("ada", "patients")
     summary = restore(pool, backup, tmp_path / "second", keep_ledger(pool, tmp_path / "first"), late)
     assert not listed(pool, "bob") and "dataset/ada/patients" in summary.warnings[0]
     assert DIGEST in [each.bundle.digest for each in listed(pool, "ada")]
+
+
+@pytest.mark.parametrize("named", [("genomics",), ()])
+def test_a_second_restore_leaves_no_other_campus_in_a_group(broker, tmp_path, named):
+    pool = Pool()
+    pool.core.sign_ins.add(Provider("south.edu", "https://south", "pool"))
+    pool.flush()
+    backup = back_up(pool, broker, tmp_path / "backup")
+    pool.core.sign_ins.add(Provider("north.edu", "https://north", "pool", groups=named))
+    sign_in(pool, groups=["genomics"])
+    late = keep_ledger(pool, tmp_path / "late")
+    restore(pool, backup, tmp_path / "first", is_served=True)
+    assert sign_in(pool, EVE, groups=["genomics"]).group == "genomics"
+    sign_in(pool, "sam@south.edu", groups=["optics"])
+    pool.core.accounts.set_user(UserRequest("guest@south.edu", group="genomics"))
+    restore(pool, backup, tmp_path / "second", keep_ledger(pool, tmp_path / "first"), late)
+    groups = [pool.core.accounts.get(each).group for each in (EVE, ADA, "sam@south.edu", "guest@south.edu")]
+    assert groups == ["", "".join(named), "optics", "genomics"]
+    pool.core.accounts.set_user(UserRequest(EVE, group="genomics"))
+    pool.flush()
+    pool.restart()
+    assert pool.core.accounts.get(EVE).group == "genomics"
+
+
+def test_a_third_restore_holds_a_job_that_was_cancelled_after_the_first(broker, tmp_path):
+    pool = Pool()
+    job = pool.submit()
+    backup, stamp = back_up(pool, broker, tmp_path / "backup"), pool.core.stamp()
+    restore(pool, backup, tmp_path / "first")
+    pool.core.control.cancel("ada", job)
+    restore(pool, backup, tmp_path / "second", first := keep_ledger(pool, tmp_path / "first"))
+    pool.submit()
+    olds = [first, keep_ledger(pool, tmp_path / "second")]
+    summary = asyncio.run(restore_backup(backup, tmp_path / "third", olds))
+    review_with_controllers(pool, tmp_path / "third", stamp)
+    pool.core.trust.hear_administrator(None, 0)
+    pool.flush()
+    assert pool.record(job).state == "held" and summary.warnings[0].endswith(f": {job}.")
+
+
+@pytest.mark.parametrize("array", [None, 2])
+def test_a_second_restore_keeps_a_hold_that_was_made_again(broker, tmp_path, array):
+    pool = Pool()
+    pool.core.control.hold("ada", job := pool.submit(array=array))
+    pool.flush()
+    backup = back_up(pool, broker, tmp_path / "backup")
+    pool.core.control.release("ada", job)
+    late = keep_ledger(pool, tmp_path / "late")
+    restore(pool, backup, tmp_path / "first", is_served=True)
+    pool.core.control.release("ada", job)
+    pool.core.control.hold("ada", job)
+    summary = restore(pool, backup, tmp_path / "second", keep_ledger(pool, tmp_path / "first"), late)
+    assert pool.record(f"{job}.0" if array else job).state == "held"
+    assert summary.warnings[0].endswith(f"stands: job {job}.")
+
+
+@pytest.mark.parametrize("ran", [True])
+def test_a_second_restore_keeps_the_release_of_a_job_that_both_had_held(broker, tmp_path, ran):
+    pool = Pool()
+    job = pool.submit()
+    backup = back_up(pool, broker, tmp_path / "backup")
+    pool.core.control.hold("ada", job)
+    late = keep_ledger(pool, tmp_path / "late")
+    restore(pool, backup, tmp_path / "first", is_served=True)
+    if ran:
+        pool.report("north", "north-a1")
+        assert pool.open("north", 1) == [job] and not pool.claim(job, "north-a1")
+    pool.core.control.hold("ada", job)
+    pool.core.control.release("ada", job)
+    summary = restore(pool, backup, tmp_path / "second", keep_ledger(pool, tmp_path / "first"), late)
+    assert pool.record(job).state == "queued" and summary.warnings[0].endswith(f"stands: job {job}.")
+
+
+def after_a_rehearsals_removal(pool, broker, tmp_path):
+    for user in ("ada", "bob"):
+        pool.core.accounts.set_user(UserRequest(user, group="Lab"))
+    dataset(pool, vault := Disk(tmp_path / "vault"), "genome")
+    put(pool, "ada", "genome", FILES, group="Lab")
+    pool.flush()
+    backup = back_up(pool, broker, tmp_path / "backup")
+    shutil.copytree(vault.directory, backup.vault)
+    restore(pool, backup, tmp_path / "spare")
+    pool.core.datasets.remove("ada", "genome")
+    return restore(pool, backup, tmp_path / "new", keep_ledger(pool, tmp_path / "spare"))
+
+
+def test_a_dataset_that_a_rehearsal_may_have_withdrawn_is_named(broker, tmp_path):
+    [warning] = after_a_rehearsals_removal(pool := Pool(), broker, tmp_path).warnings
+    assert warning.endswith(": ada/genome.") and listed(pool, "ada")

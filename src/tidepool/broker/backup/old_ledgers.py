@@ -16,6 +16,7 @@ from msgspec.msgpack import encode
 from msgspec.structs import replace
 
 from tidepool.broker.backup.folder import Backup
+from tidepool.broker.backup.later_saves import later_saves
 from tidepool.broker.backup.old_choices import choices_to_take
 from tidepool.broker.backup.old_folders import (
     UNREADABLE,
@@ -27,7 +28,12 @@ from tidepool.broker.backup.old_folders import (
     was_restored_beside,
 )
 from tidepool.broker.backup.old_settings import settings_to_take, without_outdated_datasets
-from tidepool.broker.backup.rehearsals import awaits_a_controller, may_be_a_rehearsal, without_cancellations
+from tidepool.broker.backup.rehearsals import (
+    awaits_a_controller,
+    may_be_a_rehearsal,
+    withdrawn_datasets,
+    without_cancellations,
+)
 from tidepool.broker.core.accounts.storage import LOST_JOBS
 from tidepool.broker.core.jobs.records import SUBMISSION_COUNTER
 from tidepool.broker.core.jobs.stored_jobs import StoredJobs
@@ -109,6 +115,10 @@ async def roll_forward(taken: Backup, folders: Sequence[Path], scratch: Path) ->
     others = [each for each in _tips(sound) if not each.can_be_base]
     for other in (each for each in (*whole, *others) if each is not base):
         _join(rolled, other, backup)
+    settled = set() if awaits_a_controller(base.records) else _merged_into(base.records)
+    for other in (each for each in sound if each.may_be_a_rehearsal and each not in others):
+        if set_aside_name(other.records) not in settled:  # what merged it took none of its cancellations
+            _without_unsure(rolled, other)
     rolled.owed = sorted({*rolled.owed, *_logged_in(rolled.records, Table.OWED)}, key=lambda w: w.number)
     rolled.records = [each for each in rolled.records if not each[0].startswith(Table.OWED.key(""))]
     return rolled
@@ -139,15 +149,28 @@ def _base_among(tips: list[OldLedger], backup: list[Record]) -> OldLedger:
     return next((each for each in heirs if all(_can_take(each.records, x.records) for x in heirs)), heirs[0])
 
 
+def _without_unsure(rolled: Rolled, other: OldLedger) -> list[Record]:
+    """Leaves the cancellations of what may be a rehearsal to the review."""
+    assert other.folder
+    records, cancelled = without_cancellations(other.records, rolled.records)
+    for job in cancelled:
+        rolled.unsure[job] = max(rolled.unsure.get(job, 0.0), restored_at(other.folder))
+    if cancelled:
+        rolled.warnings.append(
+            f"No controller has served {other.folder}, so it may be from a rehearsal. These jobs were "
+            f"cancelled there, and are held unless the pool ran on after it: {', '.join(cancelled)}."
+        )
+    return records
+
+
 def _join(rolled: Rolled, other: OldLedger, backup: list[Record]) -> None:
     ours, theirs = rolled.records, other.records
-    if other.may_be_a_rehearsal and other.folder:
-        theirs, cancelled = without_cancellations(theirs, ours)
-        rolled.unsure |= dict.fromkeys(cancelled, restored_at(other.folder))
-        if cancelled:
+    if other.may_be_a_rehearsal:
+        theirs = _without_unsure(rolled, other)
+        if withdrawn := withdrawn_datasets(theirs):
             rolled.warnings.append(
-                f"No controller has served {other.folder}, so it may be from a rehearsal. These jobs were "
-                f"cancelled there, and are held unless the pool ran on after it: {', '.join(cancelled)}."
+                f"These datasets were removed or made private in {other.folder}, and are shared with no "
+                f"group. If that was a rehearsal, put them again with --group: {', '.join(withdrawn)}."
             )
     if other.is_partial:
         rolled.owed += _logged_in(theirs, Table.REVOCATION)
@@ -161,6 +184,8 @@ def _join(rolled: Rolled, other: OldLedger, backup: list[Record]) -> None:
     name = set_aside_name(theirs) + "-part" * other.is_partial  # the whole is merged once its files turn up
     if other.is_partial and name in _merged_into(ours):
         return
+    if other.is_partial and not other.may_be_a_rehearsal:
+        ours = _written(ours, later_saves(ours, theirs))
     choices, jobs_left = choices_to_take(ours, theirs, backup if has(theirs, last_write(backup)) else [])
     merged = _merged(_written(ours, choices), theirs, name)
     settings, left = settings_to_take(ours, theirs, merged)

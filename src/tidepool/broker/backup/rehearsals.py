@@ -4,13 +4,14 @@ Nothing in it says which. So it is only merged, which adds what it has and delet
 Its cancellations of older jobs wait for the controllers, which may know. See journal/bugs/11044-*.
 """
 
+from msgspec import json
 from msgspec.msgpack import encode
 from msgspec.structs import replace
 
 from tidepool.broker.core.jobs.archive import rows_in
 from tidepool.broker.core.jobs.stored_jobs import StoredJobs
 from tidepool.broker.core.recovery import cancellations
-from tidepool.broker.core.schema import ONLY, Appointment, Doubt, LedgerRows, Table
+from tidepool.broker.core.schema import ONLY, Appointment, Dataset, Doubt, LedgerRows, Table
 from tidepool.broker.ledger.interface import Record
 from tidepool.model.ids import JobId, submission_of
 from tidepool.model.revocations import Revocation, Revoked
@@ -42,6 +43,14 @@ def without_cancellations(records: list[Record], ours: list[Record]) -> tuple[li
     for key in (*jobs, *(Table.SUBMISSION.key(str(number)) for number in numbers)):
         ledger.pop(key, None)
     return list(ledger.items()), list(jobs.values())
+
+
+def withdrawn_datasets(records: list[Record]) -> list[str]:
+    """Since its restore. That word is followed, as it may be real, and to share again is easy."""
+    rows = LedgerRows(records)
+    own = (each for _, each in rows.rows(Table.REVOCATION, Revocation) if each.number > rows.floors().version)
+    datasets = (json.decode(each.name, type=Dataset) for each in own if each.is_of_a_dataset)
+    return sorted({each.full_name for each in datasets if not each.group})
 
 
 def with_unsure_cancellations(records: list[Record], jobs: dict[JobId, float]) -> list[Record]:
