@@ -25,6 +25,7 @@ The account now puts off its objections to such a start, and raises them if that
 
 In seed 2133 one holder has a save in progress, when the runner loses power and the controller is replaced. The holder has the pages, but only those two had the proposal, with its output and receipts. The job goes back one save.
 In seed 157007030 a host parks its job and reboots while its controller is paused. The next controller never hears that it is to come back, and starts a trial from the save.
+At 8aa0e697, `--seeds 159307015 --long-jobs` is of this kind too: the next controller restores checkpoint 4 on a host that has 5. The other 383 seeds of that run passed, 48 in each of eight modes.
 
 Naming each such capture as a draft would cost a write for each save. Sending the proposal with each copy would cost none, but it would have to be sealed, or a holder could forge a checkpoint. Neither was built.
 
