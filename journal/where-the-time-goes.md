@@ -338,6 +338,54 @@ None of these has run at this size.
 | Moves repeated a save and a transfer | [The two overlap](waiting-is-free.md) | Half the repeated work, in one simulated run |
 | The new leader's early core blocked its loop | [It is built beside the loop](failover-at-scale.md) | Emulated, the worst save took 3.6 s |
 
+## Old against new, in simulation
+
+`drills.bench.busy_controller --slowdown 3` now has a busy leader too, and charges for hosts' reports and for the messages between servers. Its leader has no ledger, vault or readers, and so is far idler than a real one.
+On a quiet VM, the code from before the speed work (1f9f2dd8) and after it (db8862c4) ran in turn, three times each, on the fresh seeds 159101 to 159103. A range spans all nine runs, and what got worse is bold.
+
+| | Before | After |
+|---|--:|--:|
+| The biggest controller's CPU, s | 421 to 485 | 227 to 240 |
+| The leader's | 68 to 83 | 42 to 47 |
+| Minutes over 90% busy, of 14 | 0 to 2 | 0 |
+| Saves in the first 3 minutes | 2,486 to 2,665 | 4,010 to 4,088 |
+| Starts, p99, s | 4.4 to 6.7 | 1.3 |
+| First saves, median | 89 to 95 | 70 to 71 |
+| First saves, p99 | 367 to 471 | 261 to 325 |
+| The class, median | 62 | 61 |
+| The class, p99 | 89 to 251 | 90 to 92 |
+| The power-off, median | 13 to 17 | 6.0 to 6.3 |
+| The power-off, p99 | 35 to 43 | **115 to 121** |
+| Its jobs that started over | 69 to 89 | 19 to 36 |
+| The kills, median | 44 to 55 | 41 to 61 |
+| The reboot, median | 33 | 31 to 33 |
+| The reboot, p99, which the run's end cuts off at 144 | 113 to 136 | **128 to 144** |
+| Work that all moves repeat, s | 13,500 to 14,400 | 134 to 181 |
+| Lost time, % | 14.8 to 15.3 | 14.2 to 14.8 |
+
+So the controller does half the work, where a third was the aim. Lost time hardly moved, since this small pool was waiting for links and not for its controller.
+
+**The power-off's tail is three times as long.** Some dozens of jobs [book slots behind another campus's thin uplink](cheap-placement.md#what-jobs-still-wait-for). Which change did that was not traced. On seeds 1 and 2, on which the changes were chosen, it was 30 and 26 s at 11f3f143.
+In two runs, the jobs that were still down 144 s after the reboot were mostly being restored in the large lab, away from their own hosts.
+
+Seven hours of the teaching week's twin, on the fresh seeds 159201 to 159203, lost 3.21, 2.04 and 2.08% at 11f3f143. Before the speed work they lost 3.27, 1.97 and 2.02, and with 0.6.0 3.59, 2.06 and 2.04. So the rise since 0.6.0 that three other seeds had shown does not hold on these.
+[The fault simulation](seeds-beside-the-speed-work.md) is no worse.
+
+## Where it breaks next
+
+`busy-controller-doubled.toml` has twice the jobs on twice the slots, twice the faults, and one user with six tenths of the jobs. Its links are not doubled. One run, of seed 159104 at db8862c4, on a busy machine:
+
+| | Result | What gives way |
+|---|---|---|
+| The biggest controller | Over 90% for 6 minutes of 14, with no turn over 0.3 s | Its core, at about 90 saves a second |
+| Starts | p99 3.1 s | |
+| First saves | A median of 187 s, p99 700, and 57 jobs never | The labs' links |
+| Three labs lose power | A median of 14 s, p99 201. **719 of 1,520 jobs start over.** | Probably they had no save yet, and drafts only in their own labs: [9722](bugs/9722-young-jobs-start-over.md) |
+| The class; the kills | Medians of 74 and 68 s | Not traced |
+| The reboot | A median of 43 s. **Over a tenth were still down at the end, after 143.** | Not traced |
+
+One of six fills of an emulated pool of full size, at 3bc6a44c, never recovered from 70 s of overloaded cores: 8,451 jobs were unsaved after 300 s, and 2,946 healthy ones started again. It was not traced, and may have been [11703](bugs/11703-replicas-starve-new-jobs.md).
+
 ## What stands in the way
 
 | Missed | Cause | The measurement |
