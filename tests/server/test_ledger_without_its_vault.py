@@ -100,3 +100,18 @@ def test_a_job_that_has_saved_since_the_backup_is_named_and_gets_no_twin(broker,
     assert not any(key.startswith("twin/") for key in pool.ledger)
     assert any(f"latest output of 1 job: {job}." in each for each in summary.warnings)
     assert (pool.record(job).checkpoint, pool.record(job).state == "held") == (saved, is_held)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="11444: the backup's job has not read its parent"
+)
+def test_nor_does_one_that_waited_for_a_parent_in_the_backup(broker, tmp_path):
+    pool = Pool()
+    job = pool.submit(after=(parent := pool.running(),))
+    backup = back_up(pool, broker, tmp_path / "backup")
+    assert not pool.end(parent, output=Output(), receipts=())
+    assert pool.open("north", 1) == [job] and not pool.claim(job, "north-a1")
+    save_output(pool, job)
+    freeze(pool)
+    restore(pool, backup, tmp_path / "new", keep_ledger(pool, tmp_path / "old"))
+    assert not any(key.startswith("twin/") for key in pool.ledger)

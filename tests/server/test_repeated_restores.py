@@ -551,7 +551,9 @@ def test_a_second_restore_keeps_a_hold_that_was_made_again(broker, tmp_path, arr
     assert summary.warnings[0].endswith(f"stands: job {job}.")
 
 
-@pytest.mark.parametrize("ran", [True])
+@pytest.mark.parametrize(
+    "ran", [True, pytest.param(False, marks=is_open("11442: a hold of a queued job leaves no trace"))]
+)
 def test_a_second_restore_keeps_the_release_of_a_job_that_both_had_held(broker, tmp_path, ran):
     pool = Pool()
     job = pool.submit()
@@ -584,3 +586,9 @@ def after_a_rehearsals_removal(pool, broker, tmp_path):
 def test_a_dataset_that_a_rehearsal_may_have_withdrawn_is_named(broker, tmp_path):
     [warning] = after_a_rehearsals_removal(pool := Pool(), broker, tmp_path).warnings
     assert warning.endswith(": ada/genome.") and listed(pool, "ada")
+
+
+@is_open("11443: nothing tells a rehearsal's removal from a real one, which must end the sharing")
+def test_a_dataset_that_a_rehearsal_removed_stays_shared(broker, tmp_path):
+    after_a_rehearsals_removal(pool := Pool(), broker, tmp_path)
+    assert listed(pool, "bob")
