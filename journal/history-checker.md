@@ -667,3 +667,15 @@ One run each, with fresh seeds, on a machine that was busy with other work.
 | `00d9df91` | neighbours, relays, workflows, wipes, decay, bases | |
 
 Neither break lost anything, and neither has been traced or run again.
+
+## An account of repeated steps
+
+The check of reclaims and reboots used to excuse a stop whenever a harsher fault was in force anywhere. A large pool always has one, so it judged 276 of 2,358 reclaims. And it did not judge an instance that met no fault at all.
+
+`drills/history/account.py` judges every instance that repeated a step. A fault excuses it only if it hit the job's own runners or holders, or a server, before the next save. A move, a hold, a cancel, a failure and a rival that won excuse it too.
+
+It still cannot see who has a draft, or the capture that an erased host hands over. So in an erased lab any fault on the campus counts.
+
+**A wrong guess.** Its first run blamed the pool for four steps of a trial that met no fault. The trial had drawn a failing exit code, and the history says only that it "was lost". The check now reads that from the job's own last line.
+
+`promises-lost-answers` had been shortened from 3 s of lost answers to 1.5, so that it no longer met [9730](bugs/9730-a-replaced-controller-protects-nothing.md). `promises-failing-uplink` has the 3 s again. The upgrade drill has its flowing queue back, and waits for it after each step.

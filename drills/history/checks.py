@@ -1,6 +1,7 @@
 """Every check, under the promise that it guards."""
 
 from drills.history import (
+    account,
     admission,
     borders,
     dependencies,
@@ -54,7 +55,7 @@ PROMISES: dict[str, list[Check]] = {
         lines.only_the_committed_end_is_notified,
         usage.a_discarded_trial_is_not_charged,
     ],
-    "Departures": [lines.a_reclaim_or_a_reboot_repeats_no_step],
+    "Work": [account.each_repeated_step_has_a_cause],
     "P4 Admission": [
         admission.a_key_gives_one_job,
         admission.acknowledged_jobs_exist,

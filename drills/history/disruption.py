@@ -110,7 +110,7 @@ def no_healthy_job_is_interrupted(run: Evidence) -> Iterator[str]:
 
     Or it moved: to give its slot to a job that was waiting for one, into memory, or off a shared host.
     """
-    moved = [*_exchanges(run), *_moves_into_memory(run), *departures(run)]
+    moved = moves(run)
     fickle = {each.job for each in run.every(Fate)}  # these fail by chance, and are tried again
     for job, instances in run.instances.items():
         for instance in instances[:-1]:
@@ -126,6 +126,11 @@ def no_healthy_job_is_interrupted(run: Evidence) -> Iterator[str]:
                     f"job {job} lost epoch {instance['epoch']} at {run.when(ended)} ({instance['ended']}), "
                     f"which no fault on {host} explains"
                 )
+
+
+def moves(run: Evidence) -> list[Json]:
+    """The instances that the pool had a reason to end on a healthy host."""
+    return [*_exchanges(run), *_moves_into_memory(run), *departures(run)]
 
 
 def _moves_into_memory(run: Evidence) -> Iterator[Json]:

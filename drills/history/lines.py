@@ -4,13 +4,11 @@ import math
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 
-from drills.history.disruption import KEPT_SECONDS
-from drills.history.evidence import Evidence, Outage, grouped, holders_of
-from drills.history.testimony import Cancelled, Fate, Hold, MetParked, Notified, Printed
+from drills.history.evidence import Evidence, grouped, holders_of
+from drills.history.testimony import Cancelled, Fate, MetParked, Notified, Printed
 from drills.record import ERASED
 from drills.scenario import AMBUSHES, Action
 
-GENTLE = (Action.RECLAIM, Action.SHUT_DOWN)
 _CLOCKS_DIFFER_SECONDS = 0.5
 _AFTERMATH_SECONDS = 5.0
 
@@ -24,6 +22,7 @@ class Spool:
     kept: list[float] = field(default_factory=list)
     lost: list[float] = field(default_factory=list)
     repeated: list[float] = field(default_factory=list)  # of those, the steps that were done again later
+    has_failed: bool = False  # its last step drew a failure, which no history shows of a trial
 
     @property
     def span(self) -> tuple[float, float]:
@@ -53,6 +52,7 @@ def spools(run: Evidence) -> list[Spool]:
                 (spool.kept if line in committed[job] else spool.lost).append(at)
                 if final and float(final.facts["time"]) > at:
                     spool.repeated.append(at)
+                    spool.has_failed |= final is run.lines[job][-1] and facts.get("code", "0") != "0"
     return list(found.values())
 
 
@@ -64,55 +64,6 @@ def only_adopted_instances_commit(run: Evidence) -> Iterator[str]:
                 f"job {spool.job} committed what {spool.host} printed at {run.when(max(spool.kept))}, "
                 "where its history has at most a discarded trial"
             )
-
-
-def a_reclaim_or_a_reboot_repeats_no_step(run: Evidence) -> Iterator[str]:
-    for spool, fault in gentle_stops(run):
-        if spool.repeated:
-            yield (
-                f"job {spool.job} repeated {len(spool.repeated)} steps, from {run.when(spool.repeated[0])}, "
-                f"after the {fault.action} of {spool.host} at {run.when(fault.begins)}"
-            )
-
-
-def gentle_stops(run: Evidence) -> Iterator[tuple[Spool, Outage]]:
-    """Each instance that a reclaim or a shutdown met, and whose work nothing else put in danger.
-
-    One that ran beside another of its job may have lost to it. One that failed is tried again.
-    """
-    harsh = [each for each in run.outages if not _is_gentle(run, each)]
-    for job, own in grouped(spools(run), lambda spool: spool.job).items():
-        kept = [at for spool in own for at in spool.kept]
-        orders = [each.sent for each in run.every(Hold) if each.job == job]
-        orders += [each.at for each in run.every(Cancelled) if each.job == job]
-        orders += [each["ended_at"] for each in run.instances.get(job, ()) if each.get("exit_code")]
-        for spool in own:
-            began, stopped = spool.span
-            faults = (each for each in run.outages_of(spool.host) if each.action in GENTLE)
-            fault = next((e for e in faults if e.overlaps(stopped, stopped + _AFTERMATH_SECONDS)), None)
-            rivals = [e for e in own if e is not spool and e.span[0] < stopped and began < e.span[1]]
-            is_beaten = any(each.kept or not spool.kept for each in rivals)
-            since = min(spool.lost, default=stopped) - _AFTERMATH_SECONDS
-            safe_at = _saved_after(run, job, min((at for at in kept if at > stopped), default=math.inf))
-            if fault and not (
-                is_beaten
-                or any(each.overlaps(since, safe_at) for each in harsh)
-                or any(since < at < safe_at for at in orders)
-            ):
-                yield spool, fault
-
-
-def _is_gentle(run: Evidence, fault: Outage) -> bool:
-    """A campus keeps its jobs through a short cut."""
-    is_campus = fault.action is Action.CUT_OFF and fault.cause == run.nodes[fault.nodes[0]].campus
-    is_kept = is_campus and fault.ends - fault.begins < KEPT_SECONDS
-    return fault.action in GENTLE or fault.cause == ERASED or is_kept
-
-
-def _saved_after(run: Evidence, job: str, moment: float) -> float:
-    return min(
-        (at for each in run.statuses[job] if (at := each.view["saved_at"] or 0) > moment), default=math.inf
-    )
 
 
 def the_end_is_the_committed_lines(run: Evidence) -> Iterator[str]:
@@ -152,11 +103,9 @@ def a_save_outlasts_a_reboot_of_all(run: Evidence) -> Iterator[str]:
 
 
 def met(run: Evidence) -> dict[str, int]:
-    stops, every = list(gentle_stops(run)), spools(run)
+    every = spools(run)
     cuts = [each for each in run.outages if each.action is Action.CUT_OFF]
     return {
-        "reclaims that had to repeat nothing": sum(each.action is Action.RECLAIM for _, each in stops),
-        "reboots that had to repeat nothing": sum(each.action is Action.SHUT_DOWN for _, each in stops),
         "jobs taken over while their host was shut down": sum(
             fault.action is Action.SHUT_DOWN and fault.begins < each["ended_at"] < fault.ends
             for instances in run.instances.values()

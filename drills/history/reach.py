@@ -5,7 +5,7 @@ from bisect import bisect_left, bisect_right
 from collections.abc import Iterable, Iterator
 from itertools import pairwise
 
-from drills.history import borders, lines
+from drills.history import account, borders, lines
 from drills.history.disruption import KEPT_SECONDS, STALL_SECONDS
 from drills.history.errands.answers import LOST_ANSWERS
 from drills.history.evidence import DEATHS, Evidence, heads_of, holders_of
@@ -79,6 +79,7 @@ _WANTED = {
     "promises-long-cut": ["jobs taken from a campus after its five minutes"],
     "promises-alone": ["lines adopted that began without a broker"],
     "promises-lost-answers": ["lines adopted after a save whose answer was lost"],
+    "promises-failing-uplink": ["lines adopted that began without a broker"],
     "promises-rot": ["jobs read back", "shelves rotted", "stories of sharing", "stories of quota"],
 }
 _SHORTEST_SAVE_SECONDS = 0.5  # no scenario saves twice a second
@@ -112,6 +113,7 @@ def reached(run: Evidence) -> dict[str, int]:
         "cancelled jobs resumed": len(run.every(Resumed)),
         "mended sweeps gathered": len(run.every(Gathered)),
         **borders.met(run),
+        **account.met(run),
         **lines.met(run),
         "saves of new work on request": sum(bool(each.live) for each in run.every(AskedSave)),
         "tokens revoked": len(run.every(Revoked)),

@@ -3,6 +3,7 @@
 from msgspec import structs
 
 from drills.history import (
+    account,
     admission,
     borders,
     dependencies,
@@ -109,7 +110,12 @@ MARKED = Marked(["8", "9"], ["south"], ["mark"], "", at=9)
 
 FORGERIES = {
     lines.only_adopted_instances_commit: [spooled(host="b2")],
-    lines.a_reclaim_or_a_reboot_repeats_no_step: [spooled(20.1), spooled(20.1, action=Action.SHUT_DOWN)],
+    account.each_repeated_step_has_a_cause: [
+        spooled(20.1),
+        spooled(20.1, action=Action.SHUT_DOWN),
+        spooled(20.1) | {"a stranger dies": fault(20.5, Action.KILL, "b2")},
+        spooled(20.1) | {"runner dies": None},
+    ],
     lines.the_end_is_the_committed_lines: [
         spooled() | {"fate": Fate("1", *end, at=33)}
         for end in (("failed", 3, None), ("succeeded", 0, "another line\n"), ("succeeded", 0, None))

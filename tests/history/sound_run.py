@@ -96,6 +96,7 @@ def instance(epoch, host, resumed_from, saved_checkpoint, on_trial=False):
         "started_at": 1 if epoch == 1 else 21,
         "ended_at": 21 if epoch == 1 else 30,
         "ended": "its host was lost",
+        "exit_code": None,
     }
 
 

@@ -6,7 +6,7 @@ import pytest
 from click.testing import CliRunner
 from msgspec import json, structs
 
-from drills.history import disruption, lines, saved, usage
+from drills.history import account, disruption, lines, saved, usage
 from drills.history.__main__ import main
 from drills.history.checks import PROMISES, breaches
 from drills.history.testimony import (
@@ -143,10 +143,18 @@ def test_a_job_that_prints_no_sign_of_a_restore_is_judged_though_its_history_loo
 
 
 @pytest.mark.parametrize(
-    "changes", [spooled(), spooled(action=Action.SHUT_DOWN), spooled(20.1, action=Action.KILL), erased("b1")]
+    "changes",
+    [
+        spooled(),
+        spooled(action=Action.SHUT_DOWN),
+        spooled(20.1, action=Action.KILL),
+        spooled(20.1) | {"a holder dies": fault(20.5, Action.KILL, "b1")},
+        erased("b1"),
+    ],
 )
 def test_sound_departures_pass(changes):
-    assert not [check for check in breaches(evidence(changes)) if check.__module__ == lines.__name__]
+    judged = account.__name__, lines.__name__
+    assert not [check for check in breaches(evidence(changes)) if check.__module__ in judged]
 
 
 def test_the_host_that_made_a_trials_draft_may_hold_it():

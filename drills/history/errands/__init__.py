@@ -1,6 +1,7 @@
 """What the witness also does in some scenarios, because a scenario file has no words for it."""
 
 from collections.abc import Callable, Coroutine
+from functools import partial
 from typing import Any
 
 from drills.history.errands.answers import lose_answers
@@ -30,6 +31,7 @@ ERRANDS: dict[str, list[Callable[[Scene], Coroutine[Any, Any, None]]]] = {
     "promises-islands": [read_spools, run_fickle_jobs],
     "promises-absences": [read_spools, run_fickle_jobs],
     "promises-lost-answers": [lose_answers],
+    "promises-failing-uplink": [partial(lose_answers, early=3.0)],
     "promises-deposed": [cut_off_leaders],
     "promises-upkeep": [drain_labs, limit_hosts, age_certificates, take_backups],
     "promises-vaults": [take_stock, read_back],
