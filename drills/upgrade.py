@@ -1,9 +1,10 @@
 """Upgrades a real pool from one commit to another, node by node and under load, and checks every answer.
 
-    python -m drills.upgrade --old 7b7da0f5 [--new HEAD] [--brokers 3] [--hosts-first]
+    python -m drills.upgrade --old 1bfa6f5e [--new HEAD] [--brokers 3] [--hosts-first]
 
 Users keep the old client throughout. Long jobs of each kind run until the upgrade is over, short ones keep
-arriving, and a long queue waits for a lab that is drained. It needs TIDEPOOL_TEST_IMAGE for its VMs.
+arriving, a queue flows that is never empty, and a long one waits for a lab that is drained. It needs
+TIDEPOOL_TEST_IMAGE for its VMs.
 """
 
 import argparse
@@ -14,6 +15,7 @@ import sys
 import tempfile
 import threading
 import time
+from collections import deque
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from itertools import count
@@ -38,6 +40,7 @@ FINISH = f"/tmp/finish-{secrets.token_hex(8)}"  # as a long job sees it
 LAST_SECONDS = 30.0  # in which every long job must have been told where to finish
 SHORT_SECONDS = 2.0
 QUEUED_TASKS = 500  # besides the backlog's
+FLOWING_ARRAYS, FLOWING_TASKS = 3, 8  # more than the pool has slots for, even without the oldest array
 GATE = "gate"  # the lab, and its label, for which the queue waits
 HELD_VM_SECONDS = 90.0  # it is held at its first save
 SETTLE_SECONDS = 3.0  # after each step, so that each mixture of versions has to work
@@ -58,6 +61,7 @@ class Drill:
         self._long: dict[str, dict[str, Any]] = {}  # each long job's latest status
         self._long_seconds = LONG_SECONDS
         self._right: list[str] = []
+        self._flowed = 0  # tasks whose results were right
 
     def bring_up(self, brokers: int) -> None:
         labs = {
@@ -72,8 +76,8 @@ class Drill:
 
     def run(self, *, hosts_first: bool) -> None:
         print(f"The pool holds {self._backlog.lay_down(GATE)}.")
-        array, held_vm = self._queue_an_array(), self._hold_a_vm()
-        with ThreadPoolExecutor(len(LONG_JOBS) + STREAMS_OF_SHORT_JOBS) as users:
+        array, held_vm = self._queue_an_array(QUEUED_TASKS, f"--label={GATE}"), self._hold_a_vm()
+        with ThreadPoolExecutor(len(LONG_JOBS) + STREAMS_OF_SHORT_JOBS + 1) as users:
             began = time.monotonic()
             vm = self.old.submit("vm", VM_KIND, LONG_SECONDS, *self._as_vm, offers=False)
             jobs = [
@@ -84,6 +88,7 @@ class Drill:
             ]
             work = [users.submit(self._follow_long, job) for job in jobs]
             work += [users.submit(self._keep_submitting, number) for number in range(STREAMS_OF_SHORT_JOBS)]
+            work.append(users.submit(self._keep_the_queue_flowing))
             try:
                 self._long = {job: {"saved_checkpoint": 0} for job in (*jobs, vm)}
                 self._await_saves()
@@ -107,13 +112,30 @@ class Drill:
                 each.result()
         self.old("release", held_vm)
         self.new("undrain", GATE)
-        self._check_array(array)
+        self._check_array(array, QUEUED_TASKS)
         self._check(held_vm, HELD_VM_SECONDS, self.old("logs", held_vm, "-f"))
         self._check_the_end(jobs)
 
-    def _queue_an_array(self) -> str:
-        needs = f"--array={QUEUED_TASKS}", f"--label={GATE}", "--memory=64MB", "--disk=64MB", "--result=out"
+    def _queue_an_array(self, tasks: int, *flags: str) -> str:
+        needs = f"--array={tasks}", "--memory=64MB", "--disk=64MB", "--result=out", *flags
         return self.old("submit", *needs, "--", "sh", "-c", "echo $TIDEPOOL_TASK >out").strip()
+
+    def _keep_the_queue_flowing(self) -> None:
+        arrays: deque[str] = deque()
+        while arrays or not self._upgraded.is_set():
+            while len(arrays) < FLOWING_ARRAYS and not self._upgraded.is_set():
+                arrays.append(self._queue_an_array(FLOWING_TASKS))
+            if arrays:
+                self._check_array(arrays.popleft(), FLOWING_TASKS)
+                self._flowed += FLOWING_TASKS
+
+    def _await_flow(self) -> None:
+        """The first array to end may have run before now."""
+        goal, deadline = self._flowed + 2 * FLOWING_TASKS, time.monotonic() + PATIENCE_SECONDS
+        while self._flowed < goal:
+            if time.monotonic() > deadline:
+                raise WrongAnswer("the queue flows no more, or one of its tasks was wrong")
+            time.sleep(0.2)
 
     def _hold_a_vm(self) -> str:
         """A guest cannot be told when to finish. This one keeps its end for an upgraded host."""
@@ -184,6 +206,8 @@ class Drill:
             f"{', '.join(names)}: after {took:.1f} s, {saved} long jobs had saved again and {waiting} waited"
         )
         time.sleep(SETTLE_SECONDS)
+        if not may_wait:
+            self._await_flow()
 
     def _await_saves(self, *, may_wait: bool = False) -> int:
         """Returns how many jobs wait for a host instead."""
@@ -257,15 +281,16 @@ class Drill:
             raise WrongAnswer(f"the output of job {job} changed after it was followed")
         self._right.append(job)
 
-    def _check_array(self, array: str) -> None:
+    def _check_array(self, array: str, tasks: int) -> None:
         self.old("wait", array)
         self.old("fetch", array, folder := self._folder / "answers" / array)
-        if any((folder / f"{array}.{task}/out").read_text() != f"{task}\n" for task in range(QUEUED_TASKS)):
+        if any((folder / f"{array}.{task}/out").read_text() != f"{task}\n" for task in range(tasks)):
             raise WrongAnswer(f"a task of array {array} has a wrong result")
 
     def _check_the_end(self, long_jobs: list[str]) -> None:
         print(f"All {self._backlog.check()} jobs of the backlog were right.")
-        if self.new.json("pool")["jobs"] != {"succeeded": len(self._right) + QUEUED_TASKS, "cancelled": 1}:
+        succeeded = len(self._right) + QUEUED_TASKS + self._flowed
+        if self.new.json("pool")["jobs"] != {"succeeded": succeeded, "cancelled": 1}:
             raise WrongAnswer("the pool has other jobs than those that were submitted")
         if self.new.json("hosts", "--outdated"):
             raise WrongAnswer("`hosts --outdated` lists a host that was upgraded")
@@ -282,9 +307,7 @@ class Drill:
                 time.sleep(1)
         self.new("backup", "verify", self._folder / "backup")
         restores = sum(len(self.new.json("history", job)["instances"]) - 1 for job in long_jobs)
-        print(
-            f"All {len(self._right)} jobs were right. The long ones moved or were restored {restores} times."
-        )
+        print(f"All {succeeded} jobs were right. The long ones moved or were restored {restores} times.")
 
     def _nodes(self, *roles: str) -> list[dict[str, Any]]:
         return [node for node in self.new.json("local", "ps", self.pool) if node["role"] in roles]
