@@ -1,15 +1,18 @@
 # 11442: a second restore undoes the restored pool's latest hold or release
 
-State: fixed for changes that leave a trace, and open for the others. It came from the fix of [11162](11162-second-restore-ignores-changes-of-access.md).
+State: fixed. It came from the fix of [11162](11162-second-restore-ignores-changes-of-access.md).
 
 **Found by** independent testing of the repairs to restores. The restored pool released a job and held it again, and held another and released it. A second restore took the old ledger's release of the first and its hold of the second, and named neither.
 
 **Cause.** Values were compared, so a side that had changed a job and changed it back counted as not having changed it.
 
-**Fix** (`_Picker._was_changed_back`). A held job stays held if it has run since, if its record's version has risen by two, or if it is an array's task with no record, where nothing would show a change. A released one stays released if its history has an instance that a hold ended. The restore names both.
+**The first fix** read traces: a version that had risen by two, or an instance that a hold had ended. An edit that was undone left none, nor did a hold of a queued job. And a version also rises when holders change, so jobs stayed held that only the old ledger had released.
 
-**Cost.** A version also rises when holders change, so a job that only the old ledger released can stay held, and an array's tasks that have never run always do. It is named.
+**Fix** (`chosen_at`, `backup/old_choices.py`). Each hold, release and edit notes the number of its write beside each thing that it sets: in the submission if it named all of that, and otherwise in the job's record.
+A side has changed what it has set since the last write that both ledgers have. That needs no common ancestor, so the old ledger's release is now taken after a later backup too.
 
-**Still open.** There is no trace of an edit that was undone, or of a hold and release of a job that was not running, so the old ledger's edit or hold is taken. Versions cannot tell those from a job's own progress. A fix needs a count of changes by hand in the records, which changes their format.
+**Rejected.** Letting the higher number win. A rehearsal's numbers are higher than the real pool's.
 
-**Tests.** `test_a_second_restore_keeps_a_hold_that_was_made_again` and the next, in `tests/server/test_repeated_restores.py`. The case of a job that was not running is an expected failure.
+**Cost.** About ten bytes for each thing that was set. Brokers of 0.6.0 note nothing, so their changes are still told by their values, and one that they undid is not seen. Nor is a hold of a job that was held already, which writes nothing.
+
+**Tests.** `test_what_the_pool_set_by_hand_stands_though_it_set_it_back` and its neighbours, in `tests/server/test_repeated_restores.py`.

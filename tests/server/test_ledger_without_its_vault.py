@@ -2,16 +2,18 @@
 
 import msgspec
 import pytest
+from msgspec.structs import replace
 
-from tests.broker_core.harness import SIGNER, Pool
+from tests.broker_core.harness import SIGNER, Pool, commit
 from tests.server import test_repeated_restores
 from tests.server.test_repeated_restores import keep_ledger, restore
 from tests.server.test_restore import back_up
+from tidepool.broker.core import recover
 from tidepool.broker.vault.disk import Disk
 from tidepool.broker.vault.namespace import Namespace
 from tidepool.files import blobs, segments
 from tidepool.model.job import Head, Output, Stream
-from tidepool.model.views import UserRequest
+from tidepool.model.views import Member, Role, UserRequest
 
 broker = test_repeated_restores.broker
 
@@ -102,16 +104,54 @@ def test_a_job_that_has_saved_since_the_backup_is_named_and_gets_no_twin(broker,
     assert (pool.record(job).checkpoint, pool.record(job).state == "held") == (saved, is_held)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="11444: the backup's job has not read its parent"
-)
-def test_nor_does_one_that_waited_for_a_parent_in_the_backup(broker, tmp_path):
+def restored_without_a_twin(pool, backup, tmp_path, job, *lost):
+    saved = pool.record(job).checkpoint
+    freeze(pool, *lost)
+    summary = restore(pool, backup, tmp_path / "new", keep_ledger(pool, tmp_path / "old"), is_served=True)
+    assert not any(key.startswith("twin/") for key in pool.ledger)
+    assert any(f"latest output of 1 job: {job}." in each for each in summary.warnings)
+    assert pool.record(job).checkpoint == saved
+    return pool.record(job)
+
+
+@pytest.mark.parametrize("is_end_lost", [False, True])
+def test_nor_does_one_that_waited_for_a_parent_in_the_backup(broker, tmp_path, is_end_lost):
     pool = Pool()
     job = pool.submit(after=(parent := pool.running(),))
     backup = back_up(pool, broker, tmp_path / "backup")
     assert not pool.end(parent, output=Output(), receipts=())
     assert pool.open("north", 1) == [job] and not pool.claim(job, "north-a1")
     save_output(pool, job)
-    freeze(pool)
-    restore(pool, backup, tmp_path / "new", keep_ledger(pool, tmp_path / "old"))
-    assert not any(key.startswith("twin/") for key in pool.ledger)
+    lost = [f"{table}/{parent}" for table in ("job", "submission", "history")] * is_end_lost
+    record = restored_without_a_twin(pool, backup, tmp_path, job, *lost)
+    assert record.state == ("queued" if is_end_lost else "restoring")
+    if is_end_lost:
+        pool.report("north", "north-a1")
+        pool.open("north", 2)
+        assert not pool.claim(parent, "north-a1") and pool.record(job).state == "queued"
+        assert not pool.end(parent, output=Output(), receipts=())
+        assert pool.record(job).state == "restoring"
+
+
+@pytest.mark.parametrize("since", ["an export", "a new holder", "a recovery"])
+def test_nor_does_one_whose_record_names_what_the_backup_lacks(broker, tmp_path, since):
+    pool = Pool()
+    job = pool.running()
+    assert not pool.save(job, output=Output(), receipts=())
+    backup = back_up(pool, broker, tmp_path / "backup")
+    save_output(pool, job)
+    if since == "an export":
+        pool.core.exports.ask("ada", job)
+    elif since == "a new holder":
+        pool.core.members.add(Member("north-new", Role.HOST, "north", "north-b"))
+        pool.flush()
+        record = pool.record(job)
+        pool.ledger[f"job/{job}"] = msgspec.msgpack.encode(replace(record, holders=("north-a1", "north-new")))
+        pool.restart()
+    else:
+        for writes in recover(pool.ledger.items(), even_if_running=True):
+            commit(pool.ledger, writes)
+        pool.restart()
+        pool.connect("north", "south")
+        pool.wait(15)
+    assert restored_without_a_twin(pool, backup, tmp_path, job).state == "restoring"

@@ -445,12 +445,12 @@ def test_a_second_restore_takes_the_holds_and_edits_that_only_the_old_ledger_has
     if is_backed_up_again:
         backup = back_up(pool, broker, tmp_path / "later")
     [warning] = restore(pool, backup, tmp_path / "second", first, late).warnings
-    assert warning.endswith(f"stands: {f'job {released}, ' * is_backed_up_again}job {both}.")
+    assert warning.endswith(f"stands: job {both}.")
     jobs = (running, held, released, both, *(f"{array}.{task}" for task in range(3)))
     assert [(pool.record(job).state, pool.record(job).time_limit) for job in jobs] == [
         ("held", None),
         ("held", None),
-        ("held" if is_backed_up_again else "queued", None),
+        ("queued", None),
         ("queued", 900),
         ("held", 500),
         ("queued", 500),
@@ -551,9 +551,7 @@ def test_a_second_restore_keeps_a_hold_that_was_made_again(broker, tmp_path, arr
     assert summary.warnings[0].endswith(f"stands: job {job}.")
 
 
-@pytest.mark.parametrize(
-    "ran", [True, pytest.param(False, marks=is_open("11442: a hold of a queued job leaves no trace"))]
-)
+@pytest.mark.parametrize("ran", [True, False])
 def test_a_second_restore_keeps_the_release_of_a_job_that_both_had_held(broker, tmp_path, ran):
     pool = Pool()
     job = pool.submit()
@@ -570,25 +568,86 @@ def test_a_second_restore_keeps_the_release_of_a_job_that_both_had_held(broker, 
     assert pool.record(job).state == "queued" and summary.warnings[0].endswith(f"stands: job {job}.")
 
 
-def after_a_rehearsals_removal(pool, broker, tmp_path):
+def change(pool, job, *steps):
+    for step in steps:
+        if isinstance(step, int):
+            pool.core.editor.edit("ada", job, EditRequest(time_limit=step))
+        else:
+            getattr(pool.core.control, step)("ada", job)
+    pool.flush()
+
+
+@pytest.mark.parametrize("is_backed_up_again", [False, True])
+@pytest.mark.parametrize(("there", "here"), [("", ""), ("", ".1"), (".1", ""), (".1", ".1"), (None, None)])
+def test_what_the_pool_set_by_hand_stands_though_it_set_it_back(
+    broker, tmp_path, there, here, is_backed_up_again
+):
+    pool = Pool()
+    jobs = [pool.submit(array=None if here is None else 2) for _ in range(4)]
+    cases = [  # before the backup, in the old ledger, and in the restored pool
+        ([500], [700], [900, 500]),
+        ([], ["hold"], ["hold", "release"]),
+        (["hold"], ["release"], ["release", "hold"]),
+        (["hold", 500], ["release", 700], []),
+    ]
+    for job, (steps, _, _) in zip(jobs, cases, strict=True):
+        change(pool, job, *steps)
+    backup = back_up(pool, broker, tmp_path / "backup")
+    for job, (_, steps, _) in zip(jobs, cases, strict=True):
+        change(pool, job + (there or ""), *steps)
+    late = keep_ledger(pool, tmp_path / "late")
+    restore(pool, backup, tmp_path / "first", is_served=True)
+    for job, (_, _, steps) in zip(jobs, cases, strict=True):
+        change(pool, job + (here or ""), *steps)
+    first = keep_ledger(pool, tmp_path / "first")
+    if is_backed_up_again:
+        backup = back_up(pool, broker, tmp_path / "later")
+    [warning] = restore(pool, backup, tmp_path / "second", first, late).warnings
+    records = [pool.record(job if here is None else f"{job}.1") for job in jobs]
+    expected = [("queued", 500), ("queued", None), ("held", None), ("queued", 700)]
+    assert [(each.state, each.time_limit) for each in records] == expected
+    assert warning.endswith(f"stands: job {jobs[0]}, job {jobs[1]}, job {jobs[2]}.")
+
+
+def test_the_holds_and_edits_of_0_6_are_told_by_their_values(broker, tmp_path, monkeypatch):
+    pool = Pool()
+    held, both = pool.submit(), pool.submit()
+    backup = back_up(pool, broker, tmp_path / "backup")
+    for module in ("control", "editing"):
+        monkeypatch.setattr(f"tidepool.broker.core.jobs.{module}.chosen", lambda row, *_: row)
+    change(pool, held, "hold", 700)
+    change(pool, both, 700)
+    late = keep_ledger(pool, tmp_path / "late")
+    restore(pool, backup, tmp_path / "first", is_served=True)
+    change(pool, both, 900)
+    [warning] = restore(
+        pool, backup, tmp_path / "second", keep_ledger(pool, tmp_path / "first"), late
+    ).warnings
+    records = [(pool.record(job).state, pool.record(job).time_limit) for job in (held, both)]
+    assert records == [("held", 700), ("queued", 900)] and warning.endswith(f"stands: job {both}.")
+
+
+@pytest.mark.parametrize("restores", [1, 2])
+@pytest.mark.parametrize("end", ["the pool ran on", "it did not", "recover"])
+def test_a_dataset_that_a_rehearsal_removed_stays_shared_if_the_pool_ran_on(broker, tmp_path, end, restores):
+    pool = Pool()
     for user in ("ada", "bob"):
         pool.core.accounts.set_user(UserRequest(user, group="Lab"))
     dataset(pool, vault := Disk(tmp_path / "vault"), "genome")
     put(pool, "ada", "genome", FILES, group="Lab")
     pool.flush()
-    backup = back_up(pool, broker, tmp_path / "backup")
+    backup, stamp = back_up(pool, broker, tmp_path / "backup"), pool.core.stamp()
     shutil.copytree(vault.directory, backup.vault)
     restore(pool, backup, tmp_path / "spare")
     pool.core.datasets.remove("ada", "genome")
-    return restore(pool, backup, tmp_path / "new", keep_ledger(pool, tmp_path / "spare"))
-
-
-def test_a_dataset_that_a_rehearsal_may_have_withdrawn_is_named(broker, tmp_path):
-    [warning] = after_a_rehearsals_removal(pool := Pool(), broker, tmp_path).warnings
-    assert warning.endswith(": ada/genome.") and listed(pool, "ada")
-
-
-@is_open("11443: nothing tells a rehearsal's removal from a real one, which must end the sharing")
-def test_a_dataset_that_a_rehearsal_removed_stays_shared(broker, tmp_path):
-    after_a_rehearsals_removal(pool := Pool(), broker, tmp_path)
-    assert listed(pool, "bob")
+    new = tmp_path / "new"
+    [warning] = asyncio.run(restore_backup(backup, new, [keep_ledger(pool, tmp_path / "spare")])).warnings
+    assert warning.endswith(": ada/genome.")
+    if restores == 2:  # without the rehearsal's folder
+        asyncio.run(restore_backup(backup, new := tmp_path / "again", [tmp_path / "new"]))
+    review_with_controllers(pool, new, stamp, time.time() * (end == "the pool ran on"))
+    assert pool.core.trust.is_grave  # so nobody reads it yet
+    pool.core.trust.accept() if end == "recover" else pool.core.trust.hear_administrator(None, 0)
+    pool.flush()
+    assert not pool.core.trust.is_grave and listed(pool, "ada")
+    assert bool(listed(pool, "bob")) == (end == "the pool ran on")

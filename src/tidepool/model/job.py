@@ -405,6 +405,7 @@ class JobRecord(Struct, frozen=True, omit_defaults=True):
     skipped: Checkpoint | None = None
     started_at: float | None = None  # when `runner` became that. Wall clock.
     is_cut_off: bool = False  # its runner was lost with its campus or its controller, and may be at work
+    chosen_at: dict[str, int] = {}  # as in the ledger's `Submission`, for changes that named this job alone
 
     @property
     def stopped_at(self) -> float | None:

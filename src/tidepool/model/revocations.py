@@ -22,6 +22,10 @@ class Revoked(StrEnum):
     ADMIN_ROLE = "admin"
 
 
+def names_a_dataset(name: str) -> bool:
+    return name.startswith("{")
+
+
 class Revocation(Struct, frozen=True, array_like=True):
     """Signed by a broker. Numbers may skip, so each names the one before it, and a gap shows."""
 
@@ -33,7 +37,7 @@ class Revocation(Struct, frozen=True, array_like=True):
     @property
     def is_of_a_dataset(self) -> bool:
         """Earlier releases take it for an unknown user's."""
-        return self.kind is Revoked.USER_TOKENS and self.name.startswith("{")
+        return self.kind is Revoked.USER_TOKENS and names_a_dataset(self.name)
 
     @property
     def named_before(self) -> str:

@@ -1,26 +1,26 @@
 """Takes an old ledger's holds, releases and edits of the unfinished jobs that the pool knows too.
 
 As with settings, what only that ledger changed is taken. If both changed it, the pool's stands.
+A side has changed what it has set by hand since they parted. Only values show the changes of 0.6.0.
 """
 
-from collections.abc import Callable
-from functools import cache, partial
-from typing import Any, NamedTuple, TypeVar
+from typing import NamedTuple, TypeVar
 
 from msgspec import Struct
-from msgspec.msgpack import decode, encode
-from msgspec.structs import astuple, replace
+from msgspec.msgpack import encode
+from msgspec.structs import replace
 
 from tidepool.broker.core.jobs import transitions
 from tidepool.broker.core.jobs.archive import rows_in
 from tidepool.broker.core.jobs.family import Family
 from tidepool.broker.core.jobs.stored_jobs import StoredJobs
-from tidepool.broker.core.schema import Floors, LedgerRows, Submission, Sweep, Table
+from tidepool.broker.core.schema import HOLD, Floors, LedgerRows, Submission, Sweep, Table
 from tidepool.broker.ledger.interface import Record
+from tidepool.broker.replication.lineage import parted_at
 from tidepool.model.job import FINAL_STATES, JobRecord, JobState
 from tidepool.model.reasons import Reason
 from tidepool.model.spec import Resources
-from tidepool.model.views import EditRequest, InstanceView, ReleaseRequest
+from tidepool.model.views import EditRequest, ReleaseRequest
 
 S = TypeVar("S", bound=Struct)
 
@@ -51,7 +51,7 @@ def choices_to_take(
     """The writes, and the jobs that differ all the same. One that `common` lacks began as submitted."""
     floors, before = LedgerRows(ours).floors(), StoredJobs(LedgerRows(common))
     here, there = StoredJobs(LedgerRows(ours)), StoredJobs(LedgerRows(theirs))
-    writes, left = dict[str, bytes | None](), list[str]()
+    writes, left, since = dict[str, bytes | None](), list[str](), parted_at(ours, theirs)
     for number in there.numbers():
         volume = here.volume_of_single(number)
         if (volume and volume.state in FINAL_STATES) or here.is_over(number):
@@ -62,7 +62,7 @@ def choices_to_take(
         first = before.family(number)
         submitted = Submission(our.submission.user, our.submission.spec, our.submission.at)
         sides = _Sides(first or Family.of(number, submitted), our, their)
-        picker = _Picker(sides, floors, partial(_ends_only_here, here, there, number), first is not None)
+        picker = _Picker(sides, floors, since, first is not None)
         if changes := picker.writes():
             if volume and volume.key not in writes:
                 writes |= {volume.key: None, **dict(rows_in(volume))}
@@ -71,23 +71,12 @@ def choices_to_take(
     return writes, left
 
 
-def _ends_only_here(here: StoredJobs, there: StoredJobs, number: int) -> dict[str, list[str]]:
-    """By each history's key, how the instances ended that only this pool has started or seen end."""
-    theirs, ends = there.rows(number), {}
-    for key, row in here.rows(number).items():
-        if key.startswith(Table.HISTORY.key("")):
-            known = decode(theirs[key], type=list[InstanceView]) if key in theirs else []
-            ends[key] = [each.ended for each in decode(row, type=list[InstanceView]) if each not in known]
-    return ends
-
-
 class _Picker:
-    def __init__(
-        self, sides: _Sides, floors: Floors, own_ends: Callable[[], dict[str, list[str]]], is_sure: bool
-    ) -> None:
+    def __init__(self, sides: _Sides, floors: Floors, parted_at: int, is_sure: bool) -> None:
+        """Unless it `is_sure`, the common side is only the job as it was submitted."""
         self._sides = sides
         self._floors = floors
-        self._own_ends = cache(own_ends)
+        self._parted_at = parted_at
         self._is_sure = is_sure
         self.has_left_some = False
 
@@ -100,19 +89,23 @@ class _Picker:
             if ours.state_of(task) in (None, *FINAL_STATES):
                 continue
             choices, record = self._choices(task), ours.records.get(task)
-            if choices == _choices_in(ours if record else new, task):
+            chosen_at = _latest(*(each.records.get(task) for each in (ours, theirs)))
+            if choices == _choices_in(ours if record else new, task) and chosen_at == _latest(record):
                 continue
             if not isinstance(record, JobRecord):
                 job, user = ours.job_id(task), ours.submission.user
                 record = JobRecord(job, user, floors.version, JobState.QUEUED, ours.submission.spec.needs)
                 record = replace(record, last_epoch=floors.epoch)
-            writes[Table.JOB.key(record.id)] = encode(_as_chosen(record, choices))
+            writes[Table.JOB.key(record.id)] = encode(
+                replace(_as_chosen(record, choices), chosen_at=chosen_at)
+            )
         return writes
 
     def _submission(self) -> Submission:
         old = (ours := self._sides.ours).submission
-        edits = self._pick(*(each.submission.edits or EditRequest() for each in self._sides))
-        new = replace(old, edits=None if edits == EditRequest() else edits)
+        edits = self._pick(_REST, *(each.submission.edits or EditRequest() for each in self._sides))
+        chosen_at = _latest(old, self._sides.theirs.submission)
+        new = replace(old, edits=None if edits == EditRequest() else edits, chosen_at=chosen_at)
         if not ours.rest_count or old.rest in FINAL_STATES:
             return new
         rest, was = self._choices(_REST), _choices_in(ours, _REST)
@@ -132,26 +125,32 @@ class _Picker:
             return ours
         if theirs.hold not in ("", *_BY_HAND):  # the pool will find that out for itself
             theirs = replace(theirs, hold=common.hold)
-        if self._is_sure and ours.hold == common.hold != theirs.hold and self._was_changed_back(task, ours):
-            theirs, self.has_left_some = replace(theirs, hold=ours.hold), True
-        self.has_left_some |= not self._is_sure and ours.hold in _BY_HAND and not theirs.hold
-        return self._pick(common, ours, theirs)
+        return self._pick(task, common, ours, theirs)
 
-    def _was_changed_back(self, task: int, ours: _Choices) -> bool:
-        """Whether the pool may have released it and held it again, or has held it and released it."""
-        record, first = self._sides.ours.records.get(task), self._sides.common.records.get(task)
-        if not isinstance(record, JobRecord):
-            return bool(ours.hold)  # nothing would show it
-        ends = self._own_ends().get(Table.HISTORY.key(record.id), [])
-        if not ours.hold:
-            return any(hold in end for end in ends for hold in _BY_HAND)
-        parted_at = max(self._floors.version, first.version if isinstance(first, JobRecord) else 0)
-        return bool(ends) or record.version >= parted_at + 2  # a release and a hold add one each
+    def _pick(self, task: int, common: S, ours: S, theirs: S) -> S:
+        set_here, set_there = (self._set_since(each, task) for each in self._sides[1:])
+        taken = {}
+        for name in ours.__struct_fields__:
+            first, our, their = (getattr(each, name) for each in (common, ours, theirs))
+            is_the_pools = name == HOLD and our not in ("", *_BY_HAND)
+            is_older = name in set_there and not (self._is_sure or is_the_pools)  # than their parting
+            if name not in set_here and (our == first or is_older):
+                taken[name] = their
+            elif our != their:
+                may_be_released = name == HOLD and our in _BY_HAND and not (self._is_sure or name in set_here)
+                self.has_left_some |= name in set_there or their != first or may_be_released
+        return replace(ours, **taken)
 
-    def _pick(self, common: S, ours: S, theirs: S) -> S:
-        fields: list[tuple[Any, ...]] = list(zip(*map(astuple, (common, ours, theirs)), strict=True))
-        self.has_left_some |= any(len(set(each)) == len(each) for each in fields)
-        return type(ours)(*(their if our == first else our for first, our, their in fields))
+    def _set_since(self, side: Family, task: int) -> set[str]:
+        chosen_at = _latest(side.submission, side.records.get(task))
+        return {name for name, position in chosen_at.items() if position > self._parted_at}
+
+
+def _latest(*rows: object) -> dict[str, int]:
+    pairs = (
+        pair for row in rows if isinstance(row, Submission | JobRecord) for pair in row.chosen_at.items()
+    )
+    return dict(sorted(pairs))
 
 
 def _choices_in(family: Family, task: int) -> _Choices:

@@ -16,7 +16,6 @@ from msgspec.msgpack import encode
 from msgspec.structs import replace
 
 from tidepool.broker.backup.folder import Backup
-from tidepool.broker.backup.later_saves import later_saves
 from tidepool.broker.backup.old_choices import choices_to_take
 from tidepool.broker.backup.old_folders import (
     UNREADABLE,
@@ -31,8 +30,9 @@ from tidepool.broker.backup.old_settings import settings_to_take, without_outdat
 from tidepool.broker.backup.rehearsals import (
     awaits_a_controller,
     may_be_a_rehearsal,
-    withdrawn_datasets,
-    without_cancellations,
+    unsure_in,
+    warning_about,
+    without_withdrawals,
 )
 from tidepool.broker.core.accounts.storage import LOST_JOBS
 from tidepool.broker.core.jobs.records import SUBMISSION_COUNTER
@@ -49,7 +49,6 @@ from tidepool.broker.replication.storage import Storage, set_aside_name
 from tidepool.broker.room import NoRoom
 from tidepool.broker.vault.namespace import Namespace
 from tidepool.model.errors import Code, TidepoolError
-from tidepool.model.ids import JobId
 from tidepool.model.job import JobState
 from tidepool.model.revocations import Revocation
 from tidepool.node.folder import Layout
@@ -81,7 +80,7 @@ class Rolled:
     used_sequence: int = 0  # by any ledger that was read
     warnings: list[str] = field(default_factory=list)
     rehearsals: list[Path] = field(default_factory=list)  # of which nothing counts
-    unsure: dict[JobId, float] = field(default_factory=dict)  # as in `Review`
+    unsure: dict[str, float] = field(default_factory=dict)  # as in `Review`
     has_a_disks_word: bool = False  # some broker's own ledger has all of the backup
 
 
@@ -117,7 +116,7 @@ async def roll_forward(taken: Backup, folders: Sequence[Path], scratch: Path) ->
         _join(rolled, other, backup)
     settled = set() if awaits_a_controller(base.records) else _merged_into(base.records)
     for other in (each for each in sound if each.may_be_a_rehearsal and each not in others):
-        if set_aside_name(other.records) not in settled:  # what merged it took none of its cancellations
+        if set_aside_name(other.records) not in settled:  # what merged it took none of its withdrawals
             _without_unsure(rolled, other)
     rolled.owed = sorted({*rolled.owed, *_logged_in(rolled.records, Table.OWED)}, key=lambda w: w.number)
     rolled.records = [each for each in rolled.records if not each[0].startswith(Table.OWED.key(""))]
@@ -150,16 +149,13 @@ def _base_among(tips: list[OldLedger], backup: list[Record]) -> OldLedger:
 
 
 def _without_unsure(rolled: Rolled, other: OldLedger) -> list[Record]:
-    """Leaves the cancellations of what may be a rehearsal to the review."""
+    """Leaves the withdrawals of what may be a rehearsal to the review."""
     assert other.folder
-    records, cancelled = without_cancellations(other.records, rolled.records)
-    for job in cancelled:
-        rolled.unsure[job] = max(rolled.unsure.get(job, 0.0), restored_at(other.folder))
-    if cancelled:
-        rolled.warnings.append(
-            f"No controller has served {other.folder}, so it may be from a rehearsal. These jobs were "
-            f"cancelled there, and are held unless the pool ran on after it: {', '.join(cancelled)}."
-        )
+    records, withdrawn = without_withdrawals(other.records, rolled.records)
+    for name, since in (unsure_in(records) | dict.fromkeys(withdrawn, restored_at(other.folder))).items():
+        rolled.unsure[name] = max(rolled.unsure.get(name, 0.0), since)
+    if withdrawn:
+        rolled.warnings.append(warning_about(other.folder, withdrawn))
     return records
 
 
@@ -167,11 +163,6 @@ def _join(rolled: Rolled, other: OldLedger, backup: list[Record]) -> None:
     ours, theirs = rolled.records, other.records
     if other.may_be_a_rehearsal:
         theirs = _without_unsure(rolled, other)
-        if withdrawn := withdrawn_datasets(theirs):
-            rolled.warnings.append(
-                f"These datasets were removed or made private in {other.folder}, and are shared with no "
-                f"group. If that was a rehearsal, put them again with --group: {', '.join(withdrawn)}."
-            )
     if other.is_partial:
         rolled.owed += _logged_in(theirs, Table.REVOCATION)
         rolled.warnings.append(
@@ -184,10 +175,9 @@ def _join(rolled: Rolled, other: OldLedger, backup: list[Record]) -> None:
     name = set_aside_name(theirs) + "-part" * other.is_partial  # the whole is merged once its files turn up
     if other.is_partial and name in _merged_into(ours):
         return
-    if other.is_partial and not other.may_be_a_rehearsal:
-        ours = _written(ours, later_saves(ours, theirs))
+    is_heir = has(theirs, last_write(ours)) and _merged_into(ours) <= _merged_into(theirs)
     choices, jobs_left = choices_to_take(ours, theirs, backup if has(theirs, last_write(backup)) else [])
-    merged = _merged(_written(ours, choices), theirs, name)
+    merged = _merged(_written(ours, choices), theirs, name, is_heir and not other.may_be_a_rehearsal)
     settings, left = settings_to_take(ours, theirs, merged)
     if other.may_be_a_rehearsal:
         settings = {key: row for key, row in settings.items() if not key.startswith(Table.DATASET.key(""))}
@@ -229,7 +219,7 @@ def _can_take(ours: list[Record], theirs: list[Record]) -> bool:
     return last >= _last_id(ours) or any(skipped.has(each, last + 1) for each in _PASSED_OVER)
 
 
-def _merged(ours: list[Record], theirs: list[Record], its_name: str) -> list[Record]:
+def _merged(ours: list[Record], theirs: list[Record], its_name: str, is_heir: bool) -> list[Record]:
     """What a restore passed over counts as skipped, but only meanwhile: files under those are kept."""
     rows, ledger = LedgerRows(ours), dict(ours)
     lost = dict[str, bytes]()
@@ -240,7 +230,8 @@ def _merged(ours: list[Record], theirs: list[Record], its_name: str) -> list[Rec
         for each, last in ranges.items():
             if (key := Table.SKIPPED.key(counter + each.removeprefix(name))) not in ledger:
                 lost[key] = last
-    return _written(ours, *merge([*ours, *lost.items()], without_outdated_datasets(ours, theirs), its_name))
+    theirs = without_outdated_datasets(ours, theirs)
+    return _written(ours, *merge([*ours, *lost.items()], theirs, its_name, is_heir=is_heir))
 
 
 def _last_id(records: list[Record]) -> int:

@@ -1,8 +1,10 @@
 """A folder that was restored, and used with no controller, may be a rehearsal's or the real pool's.
 
 Nothing in it says which. So it is only merged, which adds what it has and deletes nothing on its word.
-Its cancellations of older jobs wait for the controllers, which may know. See journal/bugs/11044-*.
+Its withdrawals of jobs and datasets wait for the controllers, which may know. See journal/bugs/11044-*.
 """
+
+from pathlib import Path
 
 from msgspec import json
 from msgspec.msgpack import encode
@@ -14,7 +16,7 @@ from tidepool.broker.core.recovery import cancellations
 from tidepool.broker.core.schema import ONLY, Appointment, Dataset, Doubt, LedgerRows, Table
 from tidepool.broker.ledger.interface import Record
 from tidepool.model.ids import JobId, submission_of
-from tidepool.model.revocations import Revocation, Revoked
+from tidepool.model.revocations import Revocation, Revoked, names_a_dataset
 
 
 def awaits_a_controller(records: list[Record]) -> bool:
@@ -31,43 +33,54 @@ def may_be_a_rehearsal(records: list[Record], backup: list[Record]) -> bool:
     return bool(is_restored_since and was_used and awaits_a_controller(records))
 
 
-def without_cancellations(records: list[Record], ours: list[Record]) -> tuple[list[Record], list[JobId]]:
-    """Without all word of the jobs of `ours` that it has cancelled, and then those jobs."""
+def without_withdrawals(records: list[Record], ours: list[Record]) -> tuple[list[Record], list[str]]:
+    """Without all word of the datasets, and the jobs of `ours`, that it has withdrawn. And then those."""
     rows, ledger = LedgerRows(records), dict(records)
     here, there = StoredJobs(LedgerRows(ours)), StoredJobs(rows)
     jobs = {key: job for key, job in _own_cancellations(rows).items() if here.submission(_number(job))}
+    datasets = {key: each.name for key, each in _own_revocations(rows).items() if each.is_of_a_dataset}
     numbers = set(map(_number, jobs.values()))
     for volume in set(filter(None, map(there.volume_of_single, numbers))):
         del ledger[volume.key]
         ledger.update(rows_in(volume))
-    for key in (*jobs, *(Table.SUBMISSION.key(str(number)) for number in numbers)):
+    for key in (*jobs, *datasets, *(Table.SUBMISSION.key(str(number)) for number in numbers)):
         ledger.pop(key, None)
-    return list(ledger.items()), list(jobs.values())
+    return list(ledger.items()), [*jobs.values(), *datasets.values()]
 
 
-def withdrawn_datasets(records: list[Record]) -> list[str]:
-    """Since its restore. That word is followed, as it may be real, and to share again is easy."""
-    rows = LedgerRows(records)
-    own = (each for _, each in rows.rows(Table.REVOCATION, Revocation) if each.number > rows.floors().version)
-    datasets = (json.decode(each.name, type=Dataset) for each in own if each.is_of_a_dataset)
-    return sorted({each.full_name for each in datasets if not each.group})
+def unsure_in(records: list[Record]) -> dict[str, float]:
+    """What its own review has yet to settle."""
+    review = (LedgerRows(records).row(Table.DOUBT, ONLY, Doubt) or Doubt()).review
+    return review.unsure if review else {}
 
 
-def with_unsure_cancellations(records: list[Record], jobs: dict[JobId, float]) -> list[Record]:
+def warning_about(folder: Path, withdrawn: list[str]) -> str:
+    jobs = [each for each in withdrawn if not names_a_dataset(each)]
+    datasets = {json.decode(each, type=Dataset).full_name for each in withdrawn if names_a_dataset(each)}
+    return (
+        f"No controller has served {folder}, so it may be from a rehearsal. Unless the pool ran on after it, "
+        "the jobs that were cancelled there are held, and the datasets that were withdrawn there stay so: "
+        f"{', '.join([*jobs, *sorted(datasets)])}."
+    )
+
+
+def with_unsure_withdrawals(records: list[Record], withdrawn: dict[str, float]) -> list[Record]:
     """For the review of a ledger that has just been recovered."""
     doubt = LedgerRows(records).row(Table.DOUBT, ONLY, Doubt)
     assert doubt and doubt.review
-    review = replace(doubt.review, unsure=doubt.review.unsure | jobs)
+    review = replace(doubt.review, unsure=doubt.review.unsure | withdrawn)
     return list((dict(records) | {Table.DOUBT.key(ONLY): encode(replace(doubt, review=review))}).items())
 
 
+def _own_revocations(rows: LedgerRows) -> dict[str, Revocation]:
+    """Those since its restore, by their keys. Their numbers have the same floor as versions."""
+    logged = rows.rows(Table.REVOCATION, Revocation)
+    return {Table.REVOCATION.key(name): each for name, each in logged if each.number > rows.floors().version}
+
+
 def _own_cancellations(rows: LedgerRows) -> dict[str, JobId]:
-    """Those since its restore, by their keys. Revocations' numbers have the same floor as versions."""
-    return {
-        Table.REVOCATION.key(name): cancellations.parse(each.name)[1]
-        for name, each in rows.rows(Table.REVOCATION, Revocation)
-        if each.kind is Revoked.JOB and each.number > rows.floors().version
-    }
+    own = _own_revocations(rows).items()
+    return {key: cancellations.parse(each.name)[1] for key, each in own if each.kind is Revoked.JOB}
 
 
 def _number(job: JobId) -> int:

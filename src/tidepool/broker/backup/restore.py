@@ -33,7 +33,7 @@ from tidepool.broker.backup.old_folders import (
     readable_vaults,
 )
 from tidepool.broker.backup.old_ledgers import roll_forward
-from tidepool.broker.backup.rehearsals import with_unsure_cancellations
+from tidepool.broker.backup.rehearsals import with_unsure_withdrawals
 from tidepool.broker.backup.summary import Summary, summarise
 from tidepool.broker.core import recover
 from tidepool.broker.core.recovery.acceptance import LOST, NUMBERS_PER_ERA
@@ -144,7 +144,7 @@ async def _restore(
     used = max(rolled.used_sequence, labelled, source.restored_sequence())
     records = _with_its_broker(rolled.records, backup, has_new_key=keys.secret != backup.pool_keys.secret)
     records = _with_skip(_recovered(records, others, used, backup.records))
-    records = with_unsure_cancellations(records, rolled.unsure)
+    records = with_unsure_withdrawals(records, rolled.unsure)
     source.note_restored(LedgerRows(records).floors().sequence)
 
     summary = await _read_whole(source, backup, inventory, copy_to=vault)

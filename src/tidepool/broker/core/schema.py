@@ -3,12 +3,12 @@
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from enum import StrEnum
-from typing import TypeVar
+from typing import Any, TypeVar
 
 import msgspec
 from blake3 import blake3
 from msgspec import Struct, field
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from tidepool.broker.signer import LastIssued
 from tidepool.model.campuses import Campuses, allows
@@ -22,10 +22,12 @@ from tidepool.model.spec import FILES, RESUME, RESUME_END, SNAPSHOT, Bundle, Inp
 from tidepool.model.views import EditRequest, ReleaseRequest
 
 T = TypeVar("T")
+Chosen = TypeVar("Chosen", "Submission", JobRecord)
 
 MAX_REPORTED_BYTES = 32 << 10  # of a job record or an offer, which hold text from hosts
 LEAST_SKIP = 10**6  # of a counter whose next numbers may have been used in lost writes
 FORMAT_KEY = "format"
+HOLD = "hold"  # among a job's choices
 ONLY = "pool"  # the name of the row in a table that has just one
 
 
@@ -127,7 +129,8 @@ class Review(Struct, frozen=True):
     saw_lost_write: bool = False  # some controller has the stamp of a write that the ledger lacks
     lists_until: dict[str, float] = {}  # `SiteHello.listed_until`, by campus
     shown_early: dict[str, int] = {}  # as `shown_by_admin`, by the hash of a token that may prove revoked
-    unsure: dict[JobId, float] = {}  # cancelled in what may have been a rehearsal, and when that began
+    # Jobs and datasets' revocations that may be only a rehearsal's withdrawals, and when that began.
+    unsure: dict[str, float] = {}
 
 
 class Attendance(Struct, frozen=True):
@@ -334,6 +337,13 @@ class Sweep(Struct, frozen=True):
             return Reason.LATER_SAVE_POSSIBLE
         return Reason.LEDGER_RECOVERED if self.reason else Reason.HELD_BY_OWNER
 
+    @property
+    def choices(self) -> list[str]:
+        """What it sets by hand."""
+        if self.reason or self.is_provisional or self.state is JobState.CANCELLED:
+            return []
+        return [HOLD, *given_in(self.limits)]
+
 
 class Submission(Struct, frozen=True, omit_defaults=True, gc=False):
     """One job or one array. It stands for all of its jobs that have no record of their own yet."""
@@ -360,6 +370,7 @@ class Submission(Struct, frozen=True, omit_defaults=True, gc=False):
     sources: tuple[InputSource, ...] = ()
     edits: EditRequest | None = None  # all that were made to the whole of it; `limits` may raise them
     editing: EditRequest | None = None  # begun on its records, like `sweep`
+    chosen_at: dict[str, int] = {}  # the last write that set each by hand: `HOLD`, or a field of a request
     told: tuple[str, ...] = ()  # those of its `notify` that hold now, and have had their message
     # See `dependencies` for the rest.
     is_waiting: bool = False  # for its parents
@@ -424,6 +435,14 @@ class Submission(Struct, frozen=True, omit_defaults=True, gc=False):
             each: (each == lent and self.lender) or self.lenders.get(each.digest, self.user)
             for each in bundles
         }
+
+
+def given_in(request: EditRequest | ReleaseRequest) -> dict[str, Any]:
+    return {name: value for name, value in asdict(request).items() if value is not None}
+
+
+def chosen(row: Chosen, choices: Iterable[str], position: int) -> Chosen:
+    return replace(row, chosen_at=row.chosen_at | dict.fromkeys(choices, position))
 
 
 def is_oversized(row: Struct) -> bool:

@@ -35,6 +35,12 @@ def has(records: Iterable[Record], write: Write) -> bool:
     return terms(records).get(write[0], 0) >= write[1]
 
 
+def parted_at(one: Iterable[Record], other: Iterable[Record]) -> int:
+    """The sequence of the last write that both have."""
+    ours, theirs = terms(one), terms(other)
+    return max((min(ours[term], theirs[term]) for term in ours.keys() & theirs.keys()), default=0)
+
+
 def last_believed(records: Mapping[str, bytes]) -> Write:
     doubt = records.get(Table.DOUBT.key(ONLY))
     if doubt and msgspec.msgpack.decode(doubt, type=Doubt).unwitnessed and _BELIEVED in records:

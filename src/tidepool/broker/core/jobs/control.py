@@ -4,7 +4,7 @@ A change to a whole array may take many batches. Its first write says what is un
 starts from any of them finishes it.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 
 from msgspec.structs import replace
 
@@ -22,7 +22,7 @@ from tidepool.broker.core.placement.assignments import Assignments
 from tidepool.broker.core.placement.directory import Directory
 from tidepool.broker.core.recovery import cancellations
 from tidepool.broker.core.recovery.lost_saves import gaps_up_to
-from tidepool.broker.core.schema import Sweep
+from tidepool.broker.core.schema import Sweep, chosen
 from tidepool.model import limits
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import JobId, UserName, submission_of, task_of
@@ -271,7 +271,7 @@ class Control:
     ) -> Affected:
         """`on_begun` adds to its first write, since another leader may make the rest."""
         if record:
-            if count := self._change(family, record, sweep):
+            if count := self._change(family, record, sweep, sweep.choices):
                 on_begun(count)
             return Affected(record.id, count)
         count = sum(_applies(sweep, each) for each in family.records.values() if isinstance(each, JobRecord))
@@ -290,7 +290,7 @@ class Control:
                     rest_hold=sweep if sweep.reason or sweep.by_admin else None,
                 )
             self._outbox.boundary()
-            self._jobs.amend(family, submission)
+            self._jobs.amend(family, chosen(submission, sweep.choices, self._outbox.next_position))
             if answers_early:
                 self._answer_early(Affected(str(family.number), count))
             on_begun(count)
@@ -308,7 +308,7 @@ class Control:
 
         self._jobs.long_changes.begin(family, lambda record: self._change(family, record, sweep), end)
 
-    def _change(self, family: Family, old: JobRecord, sweep: Sweep) -> int:
+    def _change(self, family: Family, old: JobRecord, sweep: Sweep, choices: Iterable[str] = ()) -> int:
         if not _applies(sweep, old):
             return 0
         if sweep.saves_first and transitions.has_unsaved_work(old):
@@ -323,6 +323,7 @@ class Control:
             new = transitions.released(old, sweep.limits)
         if new is not old:
             self._outbox.boundary()
+            new = chosen(new, choices, self._outbox.next_position)
             self._jobs.put(family, old, new)
             self._histories.follow(old, new, new.reason)
         return 1

@@ -17,6 +17,7 @@ from tidepool.broker.core.jobs.records import Jobs
 from tidepool.broker.core.old_brokers import OldBrokers
 from tidepool.broker.core.outbox import Outbox
 from tidepool.broker.core.placement.directory import Directory
+from tidepool.broker.core.schema import chosen, given_in
 from tidepool.model import limits
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.ids import JobId, UserName
@@ -62,13 +63,14 @@ class Editor:
             self._check(family, [record] if record else self._jobs.examples(family), request)
         answer = Affected(job, count)
         self._outbox.boundary()
+        given, position = given_in(request), self._outbox.next_position
         if record and is_task:
-            new = _as_edited(record, request)
+            new = chosen(_as_edited(record, request), given, position)
             self._put(
                 family, record, new if request.priority is None else replace(new, priority=request.priority)
             )
             return answer
-        old, given = family.submission, {k: v for k, v in asdict(request).items() if v is not None}
+        old = chosen(family.submission, given, position)
         released = old.limits and replace(old.limits, **dict.fromkeys(given.keys() & asdict(old.limits)))
         edits = replace(old.edits or EditRequest(), **given)
         self._jobs.amend(family, replace(old, edits=edits, editing=request, limits=released))

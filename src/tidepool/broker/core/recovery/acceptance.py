@@ -19,9 +19,11 @@ from tidepool.broker.core.schema import (
     Halt,
     LedgerRows,
     SkippedNumbers,
+    Submission,
     Table,
 )
 from tidepool.model.errors import Code, TidepoolError
+from tidepool.model.ids import submission_of
 from tidepool.model.job import EPOCHS_PER_ERA, FINAL_STATES, SEQUENCES_PER_ERA, JobRecord, JobState
 from tidepool.model.reasons import Reason
 
@@ -61,11 +63,11 @@ def _job_rows(ledger: LedgerRows, floors: Floors) -> list[tuple[str, bytes | Non
         record: JobRecord | None = decode(value)
         if record and not record.is_settled:
             if record.state is not JobState.HELD and record.state not in FINAL_STATES:
+                submission = ledger.row(Table.SUBMISSION, submission_of(job), Submission)
+                is_waiting = submission and submission.is_waiting
+                state = JobState.QUEUED if is_waiting else transitions.waiting_state(record)
                 record = transitions.closed(
-                    record,
-                    transitions.waiting_state(record),
-                    transitions.RECOVERED,
-                    code=Reason.LEDGER_RECOVERED,
+                    record, state, transitions.RECOVERED, code=Reason.LEDGER_RECOVERED
                 )
             record = replace(record, version=floors.version, last_epoch=floors.epoch)
             rows.append((Table.JOB.key(job), msgspec.msgpack.encode(record)))

@@ -5,7 +5,7 @@ they come back under their own ids. See journal/bugs/921-newest-disk-erased-on-i
 """
 
 from collections.abc import Callable, Iterable, Iterator
-from functools import cache
+from functools import cache, partial
 from typing import TypeAlias
 
 import msgspec
@@ -50,13 +50,22 @@ _encode = msgspec.msgpack.encode
 _decode_record = msgspec.msgpack.Decoder(JobRecord | None).decode
 
 
-def merge(ours: Iterable[tuple[str, bytes]], theirs: Iterable[tuple[str, bytes]], name: str) -> list[Writes]:
-    """Batches to commit in order. The ledger is consistent after each, and a repeat adds only the rest."""
+def merge(
+    ours: Iterable[tuple[str, bytes]],
+    theirs: Iterable[tuple[str, bytes]],
+    name: str,
+    *,
+    is_heir: bool = False,
+) -> list[Writes]:
+    """Batches to commit in order. The ledger is consistent after each, and a repeat adds only the rest.
+
+    If theirs `is_heir`, it has every write of ours, so its jobs have no other history, only a longer one.
+    """
     batches: list[Writes] = [{}]
     size = 0
     pairs = list(ours)
-    ledgers = LedgerRows(pairs), LedgerRows(theirs)
-    for step in _Merger(*ledgers, cache(lambda: _rehearsed(pairs, _Merger(*ledgers, None)))).steps():
+    merger = partial(_Merger, LedgerRows(pairs), LedgerRows(theirs), is_heir)
+    for step in merger(cache(lambda: _rehearsed(pairs, merger(None)))).steps():
         if batches[-1] and (len(batches[-1]) + len(step) > CUT_AT_WRITES or size >= CUT_AT_BYTES):
             batches.append({})
             size = 0
@@ -68,12 +77,13 @@ def merge(ours: Iterable[tuple[str, bytes]], theirs: Iterable[tuple[str, bytes]]
 
 class _Merger:
     def __init__(
-        self, ours: LedgerRows, theirs: LedgerRows, outcome: Callable[[], Dependencies] | None
+        self, ours: LedgerRows, theirs: LedgerRows, is_heir: bool, outcome: Callable[[], Dependencies] | None
     ) -> None:
         """`outcome` has every parent as the merge will leave it."""
         self._ours = ours
         self._theirs = theirs
         self._our_jobs, self._their_jobs = StoredJobs(ours), StoredJobs(theirs)
+        self._is_heir = is_heir
         self._outcome = outcome
         self._removed_there = cache(self._their_jobs.removed_tasks)
         self._unpacked: set[str] = set()
@@ -153,7 +163,7 @@ class _Merger:
         return {volume.key: None, **dict(rows_in(volume))}
 
     def _ends(self, number: int) -> Iterator[Writes]:
-        """Of jobs that both ledgers know, unless that would take back what this one has shown."""
+        """Of jobs that both know, unless that would take back what was shown here. And an heir's saves."""
         volume = self._our_jobs.volume_of_single(number)
         if (volume and volume.state in FINAL_STATES) or self._our_jobs.is_over(number):
             return
@@ -164,28 +174,34 @@ class _Merger:
             rest = JobState.QUEUED if ours.held_for else ours.rest
             ours = replace(ours, is_waiting=False, gathered=theirs.gathered, held_for=None, rest=rest)
             started: Writes = {Table.SUBMISSION.key(str(number)): _encode(ours)}
-        elif ours.is_waiting or ours.gathered != theirs.gathered:  # it may not read the same here
-            return
         else:
             started = {}
+        reads_the_same = not ours.is_waiting and ours.gathered == theirs.gathered
+        if not (reads_the_same or (self._is_heir and ours.is_waiting)):
+            return
         our_rows, rows = self._our_jobs.rows(number), self._their_jobs.rows(number)
         records = self._our_jobs.records(number)
         for task, later in self._their_jobs.records(number).items():
             record = records.get(task)
             state = record.state if record else None if task in records else ours.rest
-            if not (later and later.state in FINAL_STATES and state and state not in FINAL_STATES):
+            if not (later and state and state not in FINAL_STATES):
+                continue
+            has_gone_on = later.state not in FINAL_STATES
+            is_later = self._is_heir and later.checkpoint not in (None, record and record.checkpoint)
+            if not (is_later if has_gone_on else reads_the_same):
                 continue
             kept = self._kept(later, later.id)
             history = rows.get(key := Table.HISTORY.key(later.id))
-            if later.state is not JobState.SUCCEEDED and record:
+            if later.state is not JobState.SUCCEEDED and record and not has_gone_on:
                 reached = later.checkpoint.number if kept and later.checkpoint else 0
                 has_saved_more = record.checkpoint and record.checkpoint.number > reached
                 if has_saved_more or twins.starts_in(our_rows.get(key)) - twins.starts_in(history):
                     continue
-            if record is None or twins.leads_to(record, our_rows.get(key), later, history):
+            if record is None or has_gone_on or twins.leads_to(record, our_rows.get(key), later, history):
                 self._ended.add(later.id)
                 version = max(later.version, record.version if record else self._floors.version) + 1
-                ended = replace(later, version=version, export=None)
+                export = later.export if has_gone_on else None
+                ended = replace(self._stopped(later, ours, ""), version=version, export=export)
                 yield self._unpack(number)
                 yield started | {Table.JOB.key(later.id): _encode(ended), key: history, **kept}
 

@@ -37,7 +37,7 @@ from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.fleet import HostInfo
 from tidepool.model.ids import CampusName, HostName
 from tidepool.model.job import SEQUENCES_PER_ERA, JobState, Stamp
-from tidepool.model.revocations import EVERYONE, KEPT_REVOCATIONS, Revocation, Revoked
+from tidepool.model.revocations import EVERYONE, KEPT_REVOCATIONS, Revocation, Revoked, names_a_dataset
 from tidepool.model.site_messages import SiteHello
 from tidepool.model.views import Member, Role, UserRequest
 
@@ -384,7 +384,7 @@ class LedgerTrust:
         for counter in _COUNTERS:
             self._outbox.skip_lost(counter)
         if doubt.review:
-            self._hold_unsure(doubt.review)
+            self._settle_unsure(doubt.review)
         if doubt.review and not doubt.review.is_covered:
             self._control.sweep_all(Sweep(JobState.HELD, reason=MAY_BE_CANCELLED))
             self._outbox.forgo_revocations()
@@ -428,15 +428,18 @@ class LedgerTrust:
             else:
                 self._outbox.put(_KEY, doubt)
 
-    def _hold_unsure(self, review: Review) -> None:
+    def _settle_unsure(self, review: Review) -> None:
         """A save needs a broker, and a real restore needs all stopped. So a later save shows a rehearsal."""
         last_save = max(review.lists_until.values(), default=0.0)
-        for job, restored_at in review.unsure.items():
-            if last_save <= restored_at:
-                self._control.sweep(job, Sweep(JobState.HELD, reason=MAY_BE_CANCELLED))
+        for name in (name for name, restored_at in review.unsure.items() if last_save <= restored_at):
+            if names_a_dataset(name):
+                self._datasets.tighten_again(name)
+                self._outbox.log_revocation(Revoked.USER_TOKENS, name)
+            else:
+                self._control.sweep(name, Sweep(JobState.HELD, reason=MAY_BE_CANCELLED))
 
     def _conclude(self, review: Review) -> None:
-        self._hold_unsure(review)
+        self._settle_unsure(review)
         if not review.lacks_lists:
             self._lost_saves.hold_unlisted(
                 review.lists_until, are_current=not review.lacks_saves, saw_lost_write=review.saw_lost_write
