@@ -49,4 +49,4 @@ The guard on [a hidden exit 85](hidden-exits.md) also read scripts. Without that
 
 ## What is left
 
-A worker that detaches, rests for 30 s and [also listens on a socket](bugs/2550-slow-filter-is-killed.md#a-daemon-must-be-unable-to-do-more) is killed, and its job succeeds. A restore starts the hour again. A leftover that computes for ever runs until `time_limit`.
+A daemon is now excused only if it [can do no more](bugs/2550-slow-filter-is-killed.md#a-daemon-must-be-unable-to-do-more). A restore starts the hour again. A leftover that computes for ever runs until `time_limit`.

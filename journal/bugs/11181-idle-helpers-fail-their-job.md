@@ -1,6 +1,6 @@
 # 11181: some detached helpers that could do no more failed their job
 
-State: fixed for servers of datagrams and for `tail`, before any release. A bash with a trap is waited for by design, as the manual says.
+State: fixed, before any release. [A later change](2550-slow-filter-is-killed.md#to-listen-is-no-excuse) asks bash for its alarm, and excuses a server of datagrams only if it has no timeout.
 
 **Found by** independent testing of the fix of [2550](2550-slow-filter-is-killed.md#a-daemon-must-be-unable-to-do-more), which caused it. A UDP server, a bash with an `EXIT` trap that waited on a FIFO, and `tail -f /dev/null` each kept their job, where 0.6.0 killed them after 30 s.
 

@@ -1,6 +1,6 @@
 # 2550: a slow filter is killed, and its job succeeds
 
-State: fixed, since [a job succeeds only if none of its processes had to be killed](../all-processes-end.md), but for a worker that detaches and also listens on a socket, which [the last section](#a-daemon-must-be-unable-to-do-more) explains. The others are from before that.
+State: fixed, since [a job succeeds only if none of its processes had to be killed](../all-processes-end.md) and [a daemon must be unable to do more](#a-daemon-must-be-unable-to-do-more). The other sections are from before that.
 
 **Found by** independent testing of the fix of [216](216-leftovers-at-the-end.md), on a real pool. In `seq 100 > >(report)`, the filter read everything and then needed 40 s. The job succeeded with no output.
 Only `history` named the process that was killed. 0.4.0 gave a filter 10 minutes.
@@ -63,6 +63,27 @@ A `sleep` that nobody waits for counts too. Any other is waited for like any lef
 **That fact alone was too strict.** `gpg-agent` wakes every few seconds, as does Python's `http.server`, and an ordinary user cannot read the calls of an undumpable process. Each use of `gpg` would have failed its job after an hour.
 So a daemon that listens on a socket is excused as well, with its descendants: its clients are gone.
 
-**What is left.** A worker that detaches, rests for 30 s, *and* listens, or runs under one that does. It is the expected failure of `tests/runtime/test_leftovers.py`.
-
 **Cost.** A detached monitor that loops over `sleep`, with its output at `/dev/null`, now fails its job after an hour, as one that had not detached did already.
+
+## To listen is no excuse
+
+That left a worker that detaches, rests for 30 s and listens, or runs under one that does. Its job succeeded without its result.
+
+**Fix.** A socket excuses nothing. The few servers that tools start unasked, and that wake by timers, are known by their executables: GnuPG's, `ssh-agent`, `dbus-daemon` and `Xvfb`. Their children are judged like any process.
+
+Reading the rule again found four more ways to lose a worker. Each has a case in `tests/runtime/test_leftovers.py`.
+
+| A waiter that could still be woken | Now |
+|---|---|
+| By `SO_RCVTIMEO`, in an `accept` or a `read` | That counts as a timer. |
+| By an alarm with no handler, which `sigwait` takes or which kills its child | The host has each process call `getitimer` under ptrace, once all else says that they are spent (`freezer/alarms.py`). A guest's root reads `/proc/timer_list`. |
+| By the exit of an orphaned `sleep` that holds its pipe | `sleep` and `tail` are excused only if no waiter is left beside them. |
+| By a neighbour, between the looks at the two | No thread's count of switches may change during the whole look. |
+
+The true answer about alarms also ends what [11181](11181-idle-helpers-fail-their-job.md) left: a bash with a trap no longer fails its job.
+
+**Wrong turn.** After the question, a `poll` went on as `restart_syscall`, which says nothing of its timeout, and its job failed. It is now made afresh.
+
+**Rejected, on paper.** To excuse a timed wait on the listening socket itself would keep `http.server`, but a worker can rest in just that call. SIGTERM proves nothing, as a worker may exit with 0 at it.
+
+**Cost.** Any other detached server that polls, such as `python -m http.server` or Redis, now fails its job after an hour unless the script kills it. So does any daemon but those few on arm64, where the host cannot ask.

@@ -75,6 +75,11 @@ def switches(status: dict[str, str]) -> int:
     return int(status["voluntary_ctxt_switches"]) + int(status["nonvoluntary_ctxt_switches"])
 
 
+def all_switches(pid: int) -> list[int]:
+    """They stay the same while none of its threads goes to sleep anew."""
+    return list(map(switches, thread_statuses(pid)))
+
+
 def has_signal(mask: str, number: int) -> bool:
     """Reads a set of signals as procfs prints it."""
     return bool(int(mask, 16) >> (number - 1) & 1)

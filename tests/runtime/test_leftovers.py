@@ -1,10 +1,11 @@
 """A job ends when all of its processes have, and succeeds only if none but daemons had to be killed."""
 
+import subprocess
 import time
 
 import pytest
 
-from tidepool.drivers.sandbox import leftovers
+from tidepool.drivers.sandbox import daemons, leftovers
 from tidepool.model.job import Cause, Outcome
 
 REPORT = """
@@ -30,7 +31,7 @@ LISTENING = "import os, socket, time; server = socket.create_server(('localhost'
 UNDUMPABLE = (
     f"import ctypes; ctypes.CDLL(None).prctl(4, 0); {LISTENING}; os.dup2(server.fileno(), 9); server.close()"
 )
-UNDUMPABLE += "; time.sleep(500)"
+UNDUMPABLE += "; socket.socket(fileno=9).accept()"
 
 
 @pytest.fixture
@@ -142,11 +143,22 @@ def detached(program):
         "threading.Event().wait(2)",
         "(timer := threading.Timer(2, int)).start(); timer.join()",
         "signal.signal(signal.SIGALRM, lambda *_: None); signal.alarm(2); signal.pause()",
+        "signal.pthread_sigmask(0, [signal.SIGALRM]); signal.alarm(2); signal.sigwait([signal.SIGALRM])",
+        "os.fork() or (signal.alarm(2), signal.pause()); os.wait()",
+        "signal.signal(signal.SIGALRM, lambda *_: 1 / 0); signal.alarm(2)\n"
+        "try: select.epoll().poll()\nexcept ZeroDivisionError: pass",
+        f"{LISTENING}; time.sleep(2)",
+        f"{LISTENING}; select.select([server], [], [], 2)",
+        f"{LISTENING}; os.fork() and (os.wait(), os._exit(0)); time.sleep(2)",
+        "import socket; (it := socket.socket(type=2)).bind(('localhost', 8125)); time.sleep(2)",
+        f"{LISTENING}; server.setsockopt(1, socket.SO_RCVTIMEO, (2).to_bytes(16, 'little'))\n"
+        "try: server.accept()\nexcept OSError: pass",
+        "r, w = os.pipe(); os.dup2(w, 9); os.system('sleep 2 &'); os.close(w); os.close(9); os.read(r, 1)",
     ],
 )
 async def test_it_is_waited_for_however_it_rests(start, monkeypatch, rest):
     monkeypatch.setattr(leftovers, "GRACE_SECONDS", 0.3)
-    job = await start(detached(f"{rest}; open('result', 'w')"))
+    job = await start(detached(f"{rest}\nopen('result', 'w')"))
     assert await job.finish() == Outcome(Cause.EXITED, 0)
     assert (job.work / "result").exists()
 
@@ -155,27 +167,50 @@ async def test_it_is_waited_for_however_it_rests(start, monkeypatch, rest):
     "wait",
     [
         "signal.pause()",
-        "import socketserver; socketserver.UDPServer(('localhost', 8125), int).serve_forever()",
+        "signal.signal(signal.SIGALRM, print); signal.pause()",
+        "signal.sigwait([signal.SIGALRM])",
+        "import ctypes; ctypes.CDLL(None).epoll_wait((it := select.epoll()).fileno(), bytes(12), 1, -1)",
+        "import socketserver; socketserver.UDPServer(('localhost', 8125), int).handle_request()",
         "select.poll().poll()",
         "os.read(os.pipe()[0], 1) if not os.fork() else os.wait()",
         "threading.Thread(target=select.epoll().poll).start(); threading.Event().wait()",
-        f"{LISTENING}; os.fork() or server.close(); time.sleep(500)",
+        f"{LISTENING}; os.fork(); server.accept()",
     ],
 )
-async def test_one_that_can_do_no_more_or_serves_is_killed_without_blame(start, brief, wait):
+async def test_one_that_can_do_no_more_is_killed_without_blame(start, brief, wait):
     outcome = await (await start(detached(wait))).finish()
     assert outcome.is_success and outcome.detail.startswith("killed python3")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="2550: a server's timer looks like gpg-agent's")
 async def test_nor_is_a_worker_lost_that_also_listens(start, brief):
     job = await start(detached(f"{LISTENING}; time.sleep(500); open('result', 'w')"))
     assert not (await job.finish()).is_success
 
 
-async def test_one_that_may_have_set_an_alarm_is_not_taken_to_have_finished(start, brief):
+def test_a_waiter_that_was_woken_during_the_look_is_not_taken_for_spent(monkeypatch):
+    """The second wakes the first, and is waiting by the time that it is looked at."""
+    first = subprocess.Popen(["sh", "-c", "read line; echo woken; while :; do :; done"], stdin=-1, stdout=-1)
+    second = subprocess.Popen(["cat"], stdin=-1, stdout=first.stdin)
+    look = daemons._waits_for_ever
+
+    def look_late(pid):
+        if pid == second.pid:
+            second.stdin.write(b"\n"), second.stdin.flush(), first.stdout.readline()
+        while not look(pid):
+            time.sleep(0.01)
+        return True
+
+    monkeypatch.setattr(daemons, "_waits_for_ever", look_late)
+    with first, second:
+        try:
+            assert not daemons.can_do_no_more([first.pid, second.pid], lambda _: False)
+        finally:
+            first.kill(), second.kill()
+
+
+async def test_a_bash_with_a_trap_can_do_no_more_though_it_catches_alarms(start, brief):
     job = await start("mkfifo f; setsid bash -c 'trap : EXIT; read line <f' >/dev/null 2>&1 &")
-    assert (await job.finish()).is_of_leftovers
+    assert (await job.finish()).is_success
 
 
 @pytest.mark.parametrize("code", [0, 3])

@@ -31,6 +31,16 @@ async def test_filters_finish_before_each_new_start_and_leftovers_are_killed(pre
         assert lzma.decompress((files / "sorted.xz").read_bytes()) == b"line\nline\n"
 
 
+async def test_a_daemon_with_an_alarm_is_waited_for_and_one_without_is_not(prepare):
+    waiter = (
+        "import os, signal; os.fork() or (signal.alarm(40), signal.pause()); os.wait(); open('rang', 'w')"
+    )
+    launch = await prepare(("sh", "-c", f'setsid python3 -c "{waiter}; signal.pause()" >/dev/null 2>&1 &'))
+    assert (await finish(launch)).is_success
+    async with RUNTIME.job_files(launch) as files:
+        assert (files / "rang").exists()
+
+
 async def test_a_log_that_is_appended_to_goes_on_after_exit_85(prepare):
     launch = await prepare(("bash", "-c", f"set -o pipefail; {STEP} | tee -a log; exit"))
     assert await finish(launch) == Outcome(Cause.EXITED, 0)

@@ -1,20 +1,21 @@
 """Tells whether the processes that a command has left can be killed with no work lost.
 
-They must all have left its session and closed their output, so that nobody awaits them. Each must also be a
-server, whose clients are gone, or wait for something that cannot come. See journal/all-processes-end.md.
+They must all have left its session and closed their output, so that nobody awaits them. Each must also wait
+for something that cannot come, or be a program that is known to do no work. See journal/all-processes-end.md.
 """
 
 import errno
 import os
-import signal
 import socket
 import stat
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import suppress
 
 from tidepool import linux, process_tree
 
-_GIVEN_PORTS = range(32768, 61000)  # in any new network namespace
+# These wake by timers, but do nothing except for a client, and nothing but print and exit.
+_SERVERS = ("gpg-agent", "dirmngr", "keyboxd", "scdaemon", "ssh-agent", "dbus-daemon", "Xvfb")
+_IDLERS = ("sleep", "tail")
 _NEVER, _MILLISECONDS, _POINTER = range(3)
 # The calls that wait: their numbers on x86_64 and on arm64, the kind of their timeout, and its argument.
 _WAITS = (
@@ -44,26 +45,22 @@ def have_detached(pids: list[int], sessions: tuple[int, ...]) -> bool:
         return False
 
 
-def can_do_no_more(pids: list[int]) -> bool:
-    living = _living(pids)
-    servers = set(filter(_listens, living))
-
-    def is_spent(pid: int) -> bool:
-        if int(living[pid]["PPid"]) not in living and _writes_no_file(pid, living[pid]["Name"]):
-            return True  # it will only print and exit, and nobody would hear
-        above = pid
-        while above in living and above not in servers:
-            above = int(living[above]["PPid"])
-        return above in servers or _waits_for_ever(pid, living[pid])
-
-    return all(map(is_spent, living))
+def can_do_no_more(pids: list[int], may_have_alarm: Callable[[int], bool]) -> bool:
+    """All must wait at once, since one that runs or exits can wake another."""
+    clients = {pid: status for pid, status in _living(pids).items() if not _runs(pid, status, _SERVERS)}
+    if all(_runs(pid, status, _IDLERS) for pid, status in clients.items()):
+        return True
+    before = list(map(process_tree.all_switches, clients))
+    if not all(map(_waits_for_ever, clients)) or any(map(may_have_alarm, clients)):
+        return False
+    return before == list(map(process_tree.all_switches, clients))
 
 
-def _writes_no_file(pid: int, name: str) -> bool:
+def _runs(pid: int, status: dict[str, str], programs: tuple[str, ...]) -> bool:
     """A script has its own name too, but runs another program."""
     with suppress(OSError):
-        program = os.path.basename(os.readlink(f"/proc/{pid}/exe"))
-        return name in ("sleep", "tail") and program in (name, "busybox", "coreutils")
+        program = os.path.basename(os.readlink(f"/proc/{pid}/exe")).partition(" (deleted)")[0]
+        return status["Name"] in programs and program in (status["Name"], "busybox", "coreutils")
     return False
 
 
@@ -105,31 +102,19 @@ def _borrowed(pid: int, numbers: "range | None" = None) -> Iterator[int]:
                 os.close(copy)
 
 
-def _listens(pid: int) -> bool:
-    with suppress(OSError):
-        for each in _borrowed(pid):
-            if stat.S_ISSOCK(os.fstat(each).st_mode):
-                with socket.socket(fileno=os.dup(each)) as copy:
-                    if copy.getsockopt(socket.SOL_SOCKET, socket.SO_ACCEPTCONN) or _serves_datagrams(copy):
-                        return True
-    return False
+def _has_timer(descriptor: int) -> bool:
+    if stat.S_ISSOCK(os.fstat(descriptor).st_mode):
+        with socket.socket(fileno=os.dup(descriptor)) as copy:
+            return any(copy.getsockopt(socket.SOL_SOCKET, socket.SO_RCVTIMEO, 16))
+    return "timerfd" in os.readlink(f"/proc/self/fd/{descriptor}")
 
 
-def _serves_datagrams(copy: socket.socket) -> bool:
-    """At an address of its own choice. One that only sends is given a port by the kernel."""
-    if copy.type != socket.SOCK_DGRAM or not (name := copy.getsockname()):
-        return False
-    if copy.family == socket.AF_UNIX:
-        return isinstance(name, str)
-    return copy.family in (socket.AF_INET, socket.AF_INET6) and name[1] != 0 and name[1] not in _GIVEN_PORTS
-
-
-def _waits_for_ever(pid: int, status: dict[str, str]) -> bool:
-    """Unless another of them wakes it. Linux does not show an alarm, so a handler for one counts as that."""
-    if process_tree.has_signal(status["SigCgt"], signal.SIGALRM) or process_tree.read(f"/proc/{pid}/timers"):
+def _waits_for_ever(pid: int) -> bool:
+    """Unless another of them wakes it, or an alarm."""
+    if process_tree.read(f"/proc/{pid}/timers"):
         return False
     try:
-        if any("timerfd" in os.readlink(f"/proc/self/fd/{each}") for each in _borrowed(pid)):
+        if any(map(_has_timer, _borrowed(pid))):
             return False
         calls = (f"/proc/{pid}/task/{each}/syscall" for each in process_tree.threads(pid))
         return all(_has_no_timeout(process_tree.read(path).split()) for path in calls)

@@ -47,6 +47,7 @@ class Wait:
     is_held: Callable[[], bool]  # by the host, and then no time counts
     on_work: Callable[[], object]
     on_waiting: Callable[[Awaited], object]
+    may_have_alarm: Callable[[int], bool]
 
     def finish(self, has_failed: bool, kills: bool) -> Leftovers:
         """Blocks until none is left, or the rest should be killed. `kills` is for `leftovers = "kill"`."""
@@ -85,7 +86,9 @@ class Wait:
         return Leftovers()
 
     def _are_daemons(self, pids: list[int]) -> bool:
-        return daemons.have_detached(pids, self.sessions) and daemons.can_do_no_more(pids)
+        if not daemons.have_detached(pids, self.sessions):
+            return False
+        return daemons.can_do_no_more(pids, self.may_have_alarm)
 
 
 def _excused(pids: list[int]) -> Leftovers:

@@ -16,6 +16,7 @@ from tidepool import linux, process_tree
 from tidepool.drivers.interface import Launch
 from tidepool.drivers.sandbox import autogroups, bubblewrap, inside
 from tidepool.drivers.sandbox.cgroups import JobCgroup
+from tidepool.drivers.sandbox.freezer.alarms import Alarms
 from tidepool.drivers.sandbox.guards.allocating import Allowances
 from tidepool.drivers.sandbox.guards.host_disk import NO_ROOM
 from tidepool.drivers.sandbox.guards.signal_watch import UNWATCHED, SignalWatch
@@ -205,6 +206,7 @@ class Run(ABC):
             lambda: self._is_held or not launch.may_print(),
             lambda: loop.call_soon_threadsafe(launch.on_last_work),
             lambda awaited: loop.call_soon_threadsafe(launch.on_waiting, awaited),
+            Alarms().may_be_set,
         )
         waiting = loop.run_in_executor(thread, wait.finish, has_failed, launch.spec.leftovers == KILL)
         thread.shutdown(wait=False)

@@ -192,6 +192,7 @@ class Job:
             self._is_output_held,
             on_work,
             lambda awaited: self._tell(["waiting", awaited.names, awaited.is_stuck]),
+            lambda _: "it_real_fn" in process_tree.read("/proc/timer_list"),  # root sees all alarms
         )
         waiter = threading.Thread(
             target=lambda: found.append(wait.finish(has_failed, self._kills_leftovers)), daemon=True

@@ -54,6 +54,10 @@ class Hold:
     def has_stopped(self, thread: int) -> bool:
         return self._asked.get(thread) is not None
 
+    def is_interrupted(self, thread: int) -> bool:
+        """It has stopped for our asking, and not on its way to take a signal."""
+        return bool((self._asked.get(thread) or 0) >> 16)
+
     def collect(self) -> None:
         """Notes the threads that have stopped, and hands the dead on to their parents."""
         with suppress(ChildProcessError):

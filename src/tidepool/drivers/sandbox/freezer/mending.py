@@ -13,8 +13,8 @@ from tidepool.drivers.sandbox.freezer import calls, ptrace
 from tidepool.drivers.sandbox.freezer.calls import Call
 from tidepool.drivers.sandbox.freezer.transfers import Cut, Step, Unmendable
 
-RESULT, _RETURN_ADDRESS, NUMBER, NEXT_INSTRUCTION, _STACK = 10, 11, 15, 16, 19
-_ARGUMENTS, _NARROW_ARGUMENTS = (14, 13, 12, 7, 9, 8), (5, 11, 12, 13, 14, 4)
+RESULT, _RETURN_ADDRESS, NUMBER, NEXT_INSTRUCTION, STACK = 10, 11, 15, 16, 19
+ARGUMENTS, _NARROW_ARGUMENTS = (14, 13, 12, 7, 9, 8), (5, 11, 12, 13, 14, 4)
 _CODE_SEGMENT, _NARROW_CODE = 17, 0x23
 _NARROW_CALL = b"\xcd\x80"  # the kernel makes a quicker way in look like this one too
 SYSCALL_BYTES = 2
@@ -32,7 +32,7 @@ class Transfer:
 
     def __init__(self, thread: int, registers: list[int], call: Call, control_room: int | None) -> None:
         self.registers = registers  # as the program is to find them
-        self.cut = Cut(thread, call, registers[_STACK], control_room)
+        self.cut = Cut(thread, call, registers[STACK], control_room)
         self._step: Step | None = None
         self._has_begun = False
 
@@ -79,7 +79,7 @@ class Transfer:
     def _make(self, step: Step) -> None:
         registers = self.registers.copy()
         places, numbers = (
-            (_NARROW_ARGUMENTS, _NARROW_NUMBERS) if is_narrow(registers) else (_ARGUMENTS, _NUMBERS)
+            (_NARROW_ARGUMENTS, _NARROW_NUMBERS) if is_narrow(registers) else (ARGUMENTS, _NUMBERS)
         )
         for place, value in zip(places, step.arguments, strict=False):
             registers[place] = value
@@ -149,7 +149,7 @@ def ended_call(thread: int, registers: list[int]) -> Call:
     otherwise = "" if is_none else calls.UNLISTED
     if not is_narrow(registers):
         name = calls.NAMES.get(number, otherwise) if registers[_RETURN_ADDRESS] == after else ""
-        return Call(name, tuple(registers[place] % (1 << 64) for place in _ARGUMENTS))
+        return Call(name, tuple(registers[place] % (1 << 64) for place in ARGUMENTS))
     with suppress(*GONE):
         if calls.memory(thread, after - SYSCALL_BYTES, SYSCALL_BYTES) == _NARROW_CALL:
             arguments = tuple(registers[at] & 0xFFFFFFFF for at in _NARROW_ARGUMENTS)

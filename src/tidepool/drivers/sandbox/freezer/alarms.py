@@ -1,0 +1,77 @@
+"""Has a waiting process ask for its own alarm, which Linux shows to nobody else. All of it blocks."""
+
+import os
+import signal
+import time
+from contextlib import suppress
+
+from tidepool import process_tree
+from tidepool.drivers.sandbox.freezer import calls, mending, ptrace
+from tidepool.drivers.sandbox.freezer.hold import Hold
+
+LONGEST_SECONDS = 1.0  # for a thread to stop, and again to go back to sleep
+_GETITIMER, _ANSWER_BYTES, _RED_ZONE = 36, 32, 128
+
+
+class Alarms:
+    """An answer stands until its process has run."""
+
+    def __init__(self) -> None:
+        self._answers: dict[int, tuple[list[int], bool]] = {}
+
+    def may_be_set(self, pid: int) -> bool:
+        if pid not in self._answers or self._answers[pid][0] != process_tree.all_switches(pid):
+            thread, hold = process_tree.living_thread(pid), Hold()
+            try:
+                is_unset = hold.run(lambda: _has_none(hold, thread))
+            finally:
+                hold.release()
+            deadline = time.monotonic() + LONGEST_SECONDS
+            while not _is_asleep(thread) and time.monotonic() < deadline:
+                time.sleep(0.001)
+            self._answers[pid] = process_tree.all_switches(pid), not is_unset
+        return self._answers[pid][1]
+
+
+def _is_asleep(thread: int) -> bool:
+    """Its call shows only once it has left the CPU."""
+    with suppress(OSError):
+        is_untraced = process_tree.read_fields(f"/proc/{thread}/status").get("TracerPid", "0") == "0"
+        return is_untraced and not process_tree.read(f"/proc/{thread}/syscall").startswith("running")
+    return True
+
+
+def _has_none(hold: Hold, thread: int) -> bool:
+    deadline = time.monotonic() + LONGEST_SECONDS
+    if not calls.IS_X86_64 or not hold.ask(thread):
+        return False
+    while not hold.has_stopped(thread) and time.monotonic() < deadline:
+        time.sleep(0.001)
+        hold.collect()
+    before = ptrace.registers(thread) if hold.is_interrupted(thread) else None
+    if not before or mending.is_narrow(before) or mending.number_of(before) < 0:
+        return False
+    if before[mending.RESULT] == mending.RESTART_FROM_BLOCK:  # after which /proc would not show the call
+        before[mending.RESULT] = mending.RESTART_UNLESS_HANDLED
+    asking, mask = mending.calling(before, _GETITIMER), ptrace.signal_mask(thread)
+    answer = before[mending.STACK] - _RED_ZONE - _ANSWER_BYTES
+    asking[mending.ARGUMENTS[0]], asking[mending.ARGUMENTS[1]] = signal.ITIMER_REAL, answer
+    ptrace.set_signal_mask(thread, (1 << 64) - 1)
+    ptrace.set_registers(thread, asking)
+    try:
+        if not (_goes_to_a_calls_edge(thread) and _goes_to_a_calls_edge(thread)):
+            return False
+        has_worked = (after := ptrace.registers(thread)) is not None and after[mending.RESULT] == 0
+        return has_worked and calls.memory(thread, answer, _ANSWER_BYTES) == bytes(_ANSWER_BYTES)
+    except OSError:
+        return False
+    finally:
+        ptrace.set_registers(thread, before)
+        ptrace.set_signal_mask(thread, mask)
+
+
+def _goes_to_a_calls_edge(thread: int) -> bool:
+    if not ptrace.ask(ptrace.SYSCALL, thread):
+        return False
+    status = os.waitpid(thread, ptrace.OWN_TRACEES)[1]
+    return os.WIFSTOPPED(status) and os.WSTOPSIG(status) == ptrace.CALL_STOP
