@@ -1,6 +1,6 @@
 # 11025: a rerun mixed up folders that share a name
 
-State: fixed, but for jobs that a client of 0.6.0 submitted. Found by independent testing of reruns.
+State: fixed. Found by independent testing of reruns.
 
 **Seen.** Two inputs each had a `conf`. A rerun with one of them kept a file that had been deleted from it, or lost the other's files, and succeeded.
 
@@ -14,6 +14,13 @@ State: fixed, but for jobs that a client of 0.6.0 submitted. Found by independen
 
 **Cost.** Such inputs are walked twice, so that a clash is still found before anything is sent. Placement does not favour hosts that have them. A link from one of them into another input is copied with a warning. A keyed submission of them by 0.6.0 may not be recognised when a newer client repeats it.
 
-**Limits.** A rerun that names the merged folder by a path that the job was not given, such as `code/conf` for `code/`, is refused, and says to give it as before. A job that a client of 0.6.0 submitted has no record of which file came from where, so nothing can take its folders apart, and it is rerun as before. That is an expected failure.
+**Limits.** A rerun that names the merged folder by a path that the job was not given, such as `code/conf` for `code/`, is refused, and says to give it as before.
 
-**Tests.** `test_a_rerun_does_not_mix_up_folders_that_share_a_name` and the three after it, in `tests/cli/test_sweeps.py`.
+**Jobs from a client of 0.6.0** have one bundle, and no record of which file came from where, so nothing can take their folders apart. The pool no longer guesses.
+
+- Two folders' contents that share a name show in the record. One of them alone is refused, and both together work.
+- Two folders that were given by one name look like a single one. The broker asks, and the client compares the job's list of files with the new folder's. If none would be dropped the rerun is right either way, and goes on. Otherwise it is refused. For that a user may read any upload of her own, and no longer only fetched ones.
+
+That also refuses such a job's only `conf` once a file has been deleted from it. A client of 0.6.0 does not say that an input is a folder, so its own rerun of such a job by name still replaces all of that name, as its manual says.
+
+**Tests.** `test_a_rerun_does_not_mix_up_folders_that_share_a_name` and the seven after it, in `tests/cli/test_sweeps.py`. The expected failure for 0.6.0 only switched off part of today's client. Two tests that send 0.6.0's record have replaced it.

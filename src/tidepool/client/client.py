@@ -613,11 +613,20 @@ class Client:
             try:
                 return self._call(routes.RERUN, request, job).id
             except TidepoolError as error:
+                if error.subcode == Subcode.SOURCES_UNKNOWN and self._lacks_nothing(job, request):
+                    request = structs.replace(request, lacks_nothing=True)
+                    continue
                 # A new leader does not know when this began, and wants what a running job has saved since.
                 is_behind = error.code is Code.CONFLICT and views and not any(each.pending for each in views)
                 if not (is_behind and tries_left):
                     raise _with_key(error, key) from None
         raise AssertionError("the last try raises")
+
+    def _lacks_nothing(self, job: JobId, request: RerunRequest) -> bool:
+        from tidepool.client.old_files import lack_nothing
+
+        shared = self.spec(job).inputs
+        return shared is not None and lack_nothing(self._transport, request.excerpts, shared)
 
     def _with_inputs(
         self, job: JobId, request: RerunRequest, inputs: Inputs, progress: Progress, may_repeat: bool

@@ -73,15 +73,11 @@ class Fetcher:
 
     def describe(self, bundle: Bundle) -> tuple[Entry, tuple[Part, ...]]:
         """Its one file, and the parts of that."""
-        source = cache(self._source_of(bundle))
+        source = cache(source_of(self._transport, bundle))
         return read_index(bundle, source)[0], read_manifest(bundle, source).data
 
-    def _source_of(self, bundle: Bundle) -> BlobSource:
-        path = f"/vault/fetched/{bundle.digest}"
-        return lambda digest: self._transport.request("GET", f"{path}/{digest}", wait=WAIT_SECONDS).body
-
     def download(self, bundle: Bundle, folder: Path) -> Path:
-        unpack(bundle, self._source_of(bundle), folder)
+        unpack(bundle, source_of(self._transport, bundle), folder)
         return folder / DATA_ENTRY
 
     @cached_property
@@ -122,6 +118,11 @@ class Fetcher:
                 raise TidepoolError(
                     Code.UNAVAILABLE, "The brokers keep losing what they fetch. See `tidepool brokers`."
                 )
+
+
+def source_of(transport: Transport, upload: Bundle) -> BlobSource:
+    path = f"/vault/fetched/{upload.digest}"
+    return lambda digest: transport.request("GET", f"{path}/{digest}", wait=WAIT_SECONDS).body
 
 
 def _explained(error: TidepoolError, address: str) -> TidepoolError:

@@ -24,6 +24,7 @@ class Subcode(StrEnum):
 
     OUTPUT_LOST = "output_lost"
     INPUTS_GONE = "inputs_gone"
+    SOURCES_UNKNOWN = "sources_unknown"  # of files that a rerun may drop
     ORIGIN_REFUSED = "origin_refused"  # no administrator has allowed the address
     NOT_RUNNING = "not_running"  # the job is between instances, or over
     NO_ANSWER = "no_answer"  # from a job's host, which may yet give one

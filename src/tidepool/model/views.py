@@ -3,7 +3,7 @@
 from enum import StrEnum
 from typing import Annotated, TypeAlias
 
-from msgspec import Meta, Struct
+from msgspec import UNSET, Meta, Struct, UnsetType
 
 from tidepool.model.fleet import CampusPlan, HostInfo
 from tidepool.model.hardware import Hardware
@@ -49,6 +49,8 @@ class RerunRequest(Request, frozen=True, omit_defaults=True):
     contents: Contents | None = None
     sources: tuple[InputSource, ...] = ()
     row: dict[str, str] = {}  # if it is of one job of a sweep, whose folder may be given in full
+    # Its folders have every file that the shared inputs have under their names. Only if a broker asks.
+    lacks_nothing: bool | UnsetType = UNSET
 
 
 class ReleaseRequest(Request, frozen=True):

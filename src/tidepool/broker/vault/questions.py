@@ -260,7 +260,7 @@ class KeepFetched(_Question, frozen=True):
 
     def put_to(self, core: BrokerCore) -> Answer:
         user = core.accounts.acting_user(self.token, self.as_user)
-        number = core.storage.open_inputs(user, core.storage.was_fetched(user, self.bundle))
+        number = core.storage.open_inputs(user, core.storage.whole_upload(user, self.bundle))
         core.storage.finish_inputs(user, self.bundle, number)
         return Answer()
 
@@ -272,7 +272,7 @@ class ReadFetched(_Question, frozen=True):
 
     def put_to(self, core: BrokerCore) -> Answer:
         user = core.accounts.acting_user(self.token, self.as_user)
-        bundle = core.storage.was_fetched(user, self.bundle)
+        bundle = core.storage.whole_upload(user, self.bundle)
         core.storage.pin(user, self.bundle)
         core.accounts.note_read(self.token, user, Act.DATA_READ, self.bundle[:12])
         return Answer(Grant(inputs_namespace(core, user, self.bundle), bundle))

@@ -234,9 +234,9 @@ class Storage:
         inputs = self._fetched.get((user, source))
         return inputs if inputs and inputs.whole else None
 
-    def was_fetched(self, user: UserName, digest: Digest) -> Bundle:
+    def whole_upload(self, user: UserName, digest: Digest) -> Bundle:
         inputs = self._inputs.get((user, digest))
-        if not (inputs and inputs.whole and inputs.fetched):
+        if not (inputs and inputs.whole):
             raise TidepoolError(Code.NOT_FOUND, "The pool no longer has what it fetched. Submit it again.")
         return inputs.bundle
 

@@ -16,7 +16,7 @@ from tidepool.broker.core.jobs.exports import Exports
 from tidepool.broker.core.jobs.family import Family
 from tidepool.broker.core.jobs.mending import Runs
 from tidepool.broker.core.jobs.notices import Notices
-from tidepool.broker.core.jobs.old_inputs import with_merged_folders, without_folders
+from tidepool.broker.core.jobs.old_inputs import with_inputs_taken_out
 from tidepool.broker.core.jobs.outgrowing import within_offers
 from tidepool.broker.core.jobs.parents import UNSUCCESSFUL
 from tidepool.broker.core.jobs.records import Jobs
@@ -170,11 +170,11 @@ class Admission:
             )
         runs = Runs(self._jobs, family)
         failed, last, listed_in = runs.still_failing(failed, request.excerpts)
-        old, rest = with_merged_folders(without_folders(last.submission, request), request)
+        old, rest = with_inputs_taken_out(last.submission, request)
         limits.check_spec(spec := _as_asked(runs.with_latest_limits(old.spec, failed), rest))
         chosen = to_bitmap(failed, spec.array) if spec.array else None
         new = Submission(old.user, spec, self._clock.wall, request.key, job, chosen, lender=old.lender)
-        new = replace(new, contents=request.contents, sources=(*old.sources, *request.sources))
+        new = replace(new, contents=request.contents, sources=old.sources)
         return self._admit(new, failed.bit_count(), listed_in, runs.last_runs(failed))
 
     def _resume(self, job: JobId, family: Family, only: JobRecord | None, request: RerunRequest) -> Submitted:
