@@ -5,7 +5,6 @@ name. So it must lie below the other inputs that fill its folder. Where the reco
 is, the rerun is refused.
 """
 
-import posixpath
 from collections import defaultdict
 from collections.abc import Iterable
 from typing import NamedTuple
@@ -82,7 +81,7 @@ def _hides_others(old: Submission, source: InputSource, request: RerunRequest) -
     for position, each in enumerate(old.spec.excerpts if source.is_one_name and source.names else ()):
         if each.replaces and _key(each) == source.excerpt:
             before = _laid(old, old.spec.excerpts[:position])
-            below = _inputs_at(before, posixpath.normpath(each.lands_as), source, request)
+            below = _inputs_at(before, _plain(each.lands_as), source, request)
             return any(other.source.folder != source.folder for other in below)
     return False
 
@@ -91,7 +90,7 @@ def _beside_others(
     old: Submission, new: Excerpt, source: InputSource, request: RerunRequest
 ) -> Submission | None:
     """The job with `new` in the place of one input, or None if no other has a part in what it replaces."""
-    name, is_a_folder, laid = posixpath.normpath(new.lands_as), bool(source.names), old.spec.excerpts
+    name, is_a_folder, laid = _plain(new.lands_as), bool(source.names), old.spec.excerpts
     has_a_twin = sum(each.lands_as == new.lands_as for each in request.excerpts) > 1
     if source.names == () and not has_a_twin:
         return None
@@ -157,7 +156,11 @@ def _lies_within(laid: tuple[Excerpt, ...], position: int, name: str, request: R
 
 
 def _landings(excerpt: Excerpt, request: RerunRequest) -> set[str]:
-    return {posixpath.normpath(each) for each in _spellings(excerpt.lands_as, request)}
+    return {_plain(each) for each in _spellings(excerpt.lands_as, request)}
+
+
+def _plain(name: str) -> str:
+    return "/".join(each for each in name.split("/") if each not in ("", ".")) or CONTENTS
 
 
 def _is_within(path: str, folder: str) -> bool:
