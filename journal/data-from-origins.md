@@ -18,7 +18,7 @@ The price is that `submit` must stay up, and that a fetch starts again if its ow
 
 - **An address in `inputs` is joined to the job's other inputs.** The client reads the fetched bundle's index, and offers one manifest for all. The vault links or copies the parts. Our first thought was an excerpt, which needs no new code, but hosts do not pass those to each other, so it would have crossed an uplink once for each host.
 - **A container is unpacked by the client,** from the pool's copy. A broker holds the pool's keys, and should not run skopeo, umoci or unsquashfs on a stranger's file. So an image still passes through the laptop once, and needs Linux there.
-- **Only a strong `ETag` spares a download, or joins two pieces.** `Last-Modified` counts in seconds. It is kept by the address of the last redirect, since two files may have the same one. A server that gives one `ETag` to two contents can still give a new job the older.
+- **Only a strong `ETag` joins two pieces, and only one that is the file's hash spares a download.** `Last-Modified` counts in seconds. It is kept by the address of the last redirect, since two files may have the same one.
 - **An answer that ends by closing its connection is refused,** as a cut would pass for the whole file.
 - **The pool checks only web addresses.** The client chooses the endpoint, so a rule about `s3://bucket` alone would let a user name any server. The administrator's client turns such a prefix into a web address.
 - **One form is both checked and fetched.** Plain dot segments are resolved. Encoded ones, and those with a backslash or a semicolon, are refused, since servers differ on them.

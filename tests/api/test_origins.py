@@ -5,10 +5,12 @@ import random
 import threading
 import time
 from contextlib import closing
+from hashlib import md5, sha1, sha256
 
 import pytest
 
 from tests.origins import redirect, serving
+from tidepool.broker.vault.etags import is_a_hash_of
 from tidepool.client import JobSpec, TidepoolError
 from tidepool.client.fetching import Fetcher
 from tidepool.client.transport import Transport
@@ -136,7 +138,8 @@ def test_a_fetch_ends_at_the_quota_and_a_file_without_an_end_is_refused(admin, a
 def test_files_that_differ_only_in_their_query_are_never_taken_for_each_other(ada, origin, content):
     def by_query(handler):
         is_known, body = "If-None-Match" in handler.headers, handler.path.encode()
-        handler.begin(304 if is_known else 200, 0 if is_known else len(body), ETag='"version 1"')
+        etag = {} if is_known else {"ETag": f'"{md5(body).hexdigest()}"'}
+        handler.begin(304 if is_known else 200, 0 if is_known else len(body), **etag)
         handler.wfile.write(b"" if is_known else body)
 
     origin.files["/pub/a"] = by_query
@@ -348,7 +351,6 @@ def test_a_scripts_export_is_a_file_however_it_is_labelled_and_dated(ada, origin
     assert content(ada.upload_data(f"{origin.url}/pub/a.csv")).startswith(b"a,")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="10402: the server says that nothing changed")
 def test_a_file_that_keeps_its_etag_time_and_length_is_fetched_again(ada, origin, content):
     def serve(handler):
         is_same = handler.headers["If-None-Match"] == '"1"'
@@ -359,8 +361,31 @@ def test_a_file_that_keeps_its_etag_time_and_length_is_fetched_again(ada, origin
         assert content(ada.upload_data(f"{origin.url}/pub/a")) == body
 
 
+def test_only_an_etag_that_is_the_files_hash_spares_a_download(tmp_path):
+    (file := tmp_path / "file").write_bytes(body := OLD[: 6 << 20])
+    parts = b"".join(md5(part).digest() for part in (body[: 5 << 20], body[5 << 20 :]))
+    hashes = [each(body).hexdigest() for each in (md5, sha1, sha256)]
+    for etag in *hashes, f"md5:{hashes[0].upper()}", f"{md5(parts).hexdigest()}-2":
+        assert is_a_hash_of(f'"{etag}"', file), etag
+    for etag in "5ff2e720-600000", "0" * 32 + "-1", "0" * 32, hashes[0][:8], f"{hashes[0]}-9999":
+        assert not is_a_hash_of(f'"{etag}"', file), etag
+
+
+def served_as_a_page(origin, name, page):
+    origin.files[f"/pub/{name}"] = lambda handler: answer(handler, page, Content_Type="text/html")
+    return f"{origin.url}/pub/{name}"
+
+
+def test_a_sign_in_page_under_the_files_own_name_is_refused(ada, origin, content):
+    for page in b"<form>", b"<title>Lab: Sign in</title>", b"<input type='password'>":
+        for name in "a", "get.php":
+            address = served_as_a_page(origin, name, b"<!DOCTYPE html>" + page)
+            assert "sign in" in refusal(Code.INVALID, ada.upload_data, address)
+    wanted = b'<html><title>Cataloging</title><form role="search"></form><a>Log in</a>'
+    assert content(ada.upload_data(served_as_a_page(origin, "article", wanted))) == wanted
+
+
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="10402: it may be a page that is wanted")
-def test_a_sign_in_page_under_the_files_own_name_is_refused(ada, origin):
-    page = b"<!DOCTYPE html><form>"
-    origin.files["/pub/a"] = lambda handler: answer(handler, page, Content_Type="text/html")
-    refusal(Code.INVALID, ada.upload_data, f"{origin.url}/pub/a")
+def test_a_sign_in_page_that_only_a_script_draws_is_refused(ada, origin):
+    page = b'<!DOCTYPE html><script src="app.js"></script>'
+    refusal(Code.INVALID, ada.upload_data, served_as_a_page(origin, "a", page))

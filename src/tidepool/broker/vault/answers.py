@@ -13,7 +13,14 @@ MAX_VALIDATOR_CHARACTERS = 200
 _RANGE = re.compile(r"bytes[ =](\d{1,20})-(\d{1,20})/(\d{1,20})")
 _MARKUP = re.compile(rb"(\xef\xbb\xbf)?\s*<(?!\?xml(?!.*<html))", re.DOTALL)
 _TAG = re.compile(rb"<(html|body|form)\b", re.IGNORECASE)
-_OF_PAGES = {"", ".html", ".htm", ".xhtml", ".shtml", ".php", ".asp", ".aspx", ".jsp", ".cgi"}
+_OF_PLAIN_PAGES = {".html", ".htm", ".xhtml", ".shtml"}
+_OF_PAGES = {"", *_OF_PLAIN_PAGES, ".php", ".asp", ".aspx", ".jsp", ".cgi"}
+_SIGN_IN = r"\b(?:sign|log)[ _-]?[io]n\b"
+_WAYS_TO_SIGN_IN = re.compile(
+    rf"""<form\b(?![^<>]{{0,500}}search)|type\s?=\s?["']?password|http-equiv\s?=\s?["']?refresh"""
+    rf"""|<(?:title|h1)\b[^<]{{0,300}}{_SIGN_IN}""",
+    re.IGNORECASE,
+)
 
 
 class Version(NamedTuple):
@@ -67,6 +74,15 @@ def is_markup(beginning: bytes) -> bool:
 
 def may_name_a_page(name: str) -> bool:
     return PurePosixPath(name).suffix.lower() in _OF_PAGES
+
+
+def asks_to_sign_in(page: bytes) -> bool:
+    """It has a form that is not for searching, is headed so, or sends a browser on."""
+    return bool(_WAYS_TO_SIGN_IN.search(page.decode("latin-1")))
+
+
+def names_such_a_page(name: str) -> bool:
+    return PurePosixPath(name).suffix.lower() in _OF_PLAIN_PAGES or bool(re.search(_SIGN_IN, name.lower()))
 
 
 def _validator(answer: ClientResponse, name: str) -> str:

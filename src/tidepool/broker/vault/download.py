@@ -15,20 +15,24 @@ from urllib.parse import unquote, urljoin
 import aiohttp
 from aiohttp.http import HttpProcessingError
 from blake3 import blake3
+from msgspec.structs import replace
 from yarl import URL
 
 from tidepool.broker.core.schema import Fetched
 from tidepool.broker.vault.answers import (
     Version,
+    asks_to_sign_in,
     is_a_page,
     is_fresh,
     is_markup,
     is_partial,
     may_name_a_page,
+    names_such_a_page,
     runs_to_the_end,
     seconds_to_wait,
     version_of,
 )
+from tidepool.broker.vault.etags import is_a_hash_of
 from tidepool.broker.vault.questions import Answer
 from tidepool.files.blobs import PART_BYTES
 from tidepool.model.errors import Code, Subcode, TidepoolError
@@ -132,6 +136,8 @@ class Download:
                 if self.done
                 else self._refuse_folder(answer, url)
             )
+            if not await in_thread(is_a_hash_of, self.fetched.etag, self._file):
+                self.fetched = replace(self.fetched, etag="")
             return None
         raise self._failure(f"it redirects more than {MAX_REDIRECTS} times")
 
@@ -214,6 +220,11 @@ class Download:
         if beginning and not may_name_a_page(url.name):
             raise self._failure(
                 "its server sends a web page in its place, as if to sign in or to list a folder"
+            )
+        if asks_to_sign_in(beginning) and not names_such_a_page(url.name):
+            raise self._failure(
+                "its server sends a web page that seems to ask you to sign in. Use a public or a signed "
+                "address. If you want that page, download it and give it as a file"
             )
 
     def _begin(self, answer: aiohttp.ClientResponse, source: str, is_resumed: bool) -> None:
