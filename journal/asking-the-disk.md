@@ -39,6 +39,16 @@ None of that is in the pause. The mount adds 25 ms to an agent's first job. `syn
 The note names no file. So a failed write of the owner's, on the same file system, sends the host's jobs back too. They are *lost*, as after an error that btrfs has counted, and so is a job whose files have rotted.
 The first version called both a fault of the host. That benched it as a holder too, and in a pool of five that had lost two hosts the job could not be saved. A disk that takes no writes still fails the next job's set-up.
 
-## What it does not see
+## Failed requests
 
-A read or an `O_DIRECT` write that fails on ext4 or XFS is reported to the program alone. If the damage lasts, the next capture meets it too.
+A read or an `O_DIRECT` write that fails on ext4 or XFS is reported to the program alone, and leaves no note. Only the last two ways were built.
+
+| Way | Against it |
+|---|---|
+| `ioerr_cnt` in sysfs | It is only SCSI's, and counts harmless answers too. |
+| Each system call's `EIO`, by BPF | It slows every call on the machine, and a terminal gives `EIO` in plain use. |
+| The raw tracepoint `block_rq_error`, which the service's rights reach | Only a program under the GPL may read which disk it was, so a bad USB stick would count. It misses LVM's own errors. |
+| The trace events `block_rq_complete` and `block_bio_complete`, held by the agent | Its exit took 0.3 to 0.6 s for 0.005, as the kernel waits for a grace period at each. |
+| **The same, pinned** | The kernel lets go of them in the background. They need root, so the service's unit pins them before its agent starts. |
+
+The kernel skips such a program on a core that is inside another, so an error in those microseconds can be missed.

@@ -17,8 +17,9 @@ import pytest
 from tidepool.checkpoint import file_systems
 from tidepool.drivers.choice import Runtimes
 from tidepool.drivers.interface import Launch, SafePoint, Source
-from tidepool.drivers.sandbox.guards import failed_writes
+from tidepool.drivers.sandbox.guards import failed_requests, failed_writes
 from tidepool.drivers.sandbox.guards.host_disk import FAILED, HostDisk
+from tidepool.drivers.sandbox.guards.watch import DISK_ERROR
 from tidepool.model.flavours import Vms
 from tidepool.model.job import Cause, Outcome
 from tidepool.model.spec import JobSpec
@@ -52,6 +53,21 @@ class Disk:
                 os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
                 time.sleep(0.01)
         subprocess.run(["mount", "-o", "remount,size=400M", self._store], check=True)
+
+    def fail_to_read(self, path):
+        """Once, as the disk's image is briefly empty."""
+        image, spare = self._store / "image", self._store / "spare"
+        subprocess.run(["fsfreeze", "--freeze", self.path], check=True)
+        try:
+            self.write_back(path, fails=False)
+            subprocess.run(["cp", "--sparse=always", image, spare], check=True)
+            os.truncate(image, 0)
+            complaint = subprocess.run(["cat", path], capture_output=True).stderr
+            subprocess.run(["cp", "--sparse=always", spare, image], check=True)
+        finally:
+            subprocess.run(["fsfreeze", "--unfreeze", self.path], check=True)
+        if b"Input/output" not in complaint:
+            pytest.skip("this kernel reads zeros there")
 
 
 def _is_cached(path):
@@ -147,13 +163,75 @@ async def test_a_failure_from_before_the_agent_sends_no_job_back(begin, mount, t
     assert await sandbox.next_event() == Outcome(Cause.EXITED, 0)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="10201: only the program is told")
-async def test_nor_does_an_end_after_a_direct_write_that_failed(begin, mount, tmp_path):
-    command = f"{WAIT}; dd if=/dev/urandom of=out bs=1M count=8 oflag=direct; true"
-    _, launch, sandbox = await begin(disk := Disk(tmp_path, mount, "xfs"), command)
+@pytest.fixture
+def counting():
+    while not failed_requests.counts():  # Linux lets only 64 agents count, and other tests have many
+        time.sleep(1)
+
+
+UNSEEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="10201: only root can count them")
+
+
+@pytest.mark.parametrize(
+    ("kind", "has_rights"), [("ext4", True), ("xfs", True), pytest.param("xfs", False, marks=UNSEEN)]
+)
+async def test_nor_does_an_end_after_a_direct_write_that_failed(
+    begin, mount, tmp_path, monkeypatch, counting, kind, has_rights
+):
+    if not has_rights:
+        monkeypatch.setattr(failed_requests, "counts", lambda: None)
+    command = f"echo started; {WAIT}; dd if=/dev/urandom of=out bs=1M count=8 oflag=direct; true"
+    _, launch, sandbox = await begin(disk := Disk(tmp_path, mount, kind), command)
+    await has_begun(launch)
     disk.refuse_writes()
     (launch.directory / "go").touch()
-    assert not (await sandbox.next_event()).is_success
+    assert (await sandbox.next_event()).cause is Cause.LOST
+
+
+@pytest.mark.parametrize("whose", ["own", "another"])
+@pytest.mark.parametrize("kind", ["ext4", "xfs"])
+async def test_nor_one_after_a_read_that_its_disk_failed(begin, mount, tmp_path, counting, kind, whose):
+    disk, other = (Disk(tmp_path / name, mount, kind) for name in "ab")
+    _, launch, sandbox = await begin(disk, f"echo started; {WAIT}", write_table)
+    await has_begun(launch)
+    if whose == "own":
+        disk.fail_to_read(launch.directory / "table")
+    else:
+        other.fail_to_read(write_table(other.path))
+    (launch.directory / "go").touch()
+    assert await sandbox.next_event() == (DISK_ERROR if whose == "own" else Outcome(Cause.EXITED, 0))
+
+
+READ_AS_THE_SERVICE = """
+import sys, pathlib
+from tidepool.drivers.sandbox.guards import disk_errors, failed_requests, signal_watch
+failed_requests.PINS = pathlib.Path(sys.argv[1])
+signal_watch.load_and_give_up_rights()
+errors = disk_errors.DiskErrors([pathlib.Path(sys.argv[2])])
+for _ in sys.stdin:
+    print(errors.are_new(), flush=True)
+"""
+
+
+def test_the_service_reads_the_counts_that_root_has_pinned(memory_path, mount):
+    memory_path.chmod(0o755)
+    disk, pins = Disk(memory_path, mount, "xfs"), mount(memory_path / "pins", "-tbpf", "-omode=755", "bpf")
+    pinning = f"from {failed_requests.__name__} import *; pin(Path('{pins}'))"
+    while b"too long" in (done := subprocess.run([sys.executable, "-c", pinning], stderr=-1)).stderr:
+        subprocess.run(["find", pins, "-name", "block_*", "-delete"])  # as in `counting`
+    assert not done.returncode, done.stderr
+    user = ["setpriv", "--reuid=65533", "--inh-caps=+bpf,+perfmon", "--ambient-caps=+bpf,+perfmon"]
+    words = [*user, sys.executable, "-c", READ_AS_THE_SERVICE, pins, disk.path]
+    with subprocess.Popen(words, stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0) as agent:
+        agent.stdin.write(b"\n")
+        assert agent.stdout.readline() == b"False\n"
+        disk.fail_to_read(write_table(disk.path))
+        assert agent.communicate(b"\n")[0] == b"True\n"
+
+
+async def has_begun(launch):
+    while not (launch.stdout.exists() and launch.stdout.read_text()):
+        await asyncio.sleep(0.01)
 
 
 def turn_read_only(disk):
@@ -177,8 +255,7 @@ def shut_down(disk):
 async def test_a_job_does_not_succeed_on_a_disk_that_takes_no_more(begin, mount, tmp_path, kind, fault):
     command = "echo started; while [ ! -e /tmp/go ]; do sleep 0.01; done; echo row >>table; true"
     _, launch, sandbox = await begin(disk := Disk(tmp_path, mount, kind), command)
-    while not (launch.stdout.exists() and launch.stdout.read_text()):
-        await asyncio.sleep(0.01)
+    await has_begun(launch)
     fault(disk)
     (launch.scratch / "tmp/go").touch()
     assert (await sandbox.next_event()).cause in (Cause.LOST, Cause.HOST_FAULT)

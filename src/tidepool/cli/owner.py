@@ -159,6 +159,17 @@ def host_hide_jobs() -> None:
         raise click.ClickException(f"Cannot hide jobs: {error}. It takes root, and BPF with BTF.") from None
 
 
+@host.command("watch-disks", hidden=True)
+def host_watch_disks() -> None:
+    """For tidepool-host.service."""
+    from tidepool.drivers.sandbox.guards import failed_requests
+
+    try:
+        failed_requests.pin()
+    except OSError as error:
+        raise click.ClickException(f"Cannot watch the disks: {error}. It takes root, and BPF.") from None
+
+
 @host.command("reclaim")
 @directory_argument
 def host_reclaim(directory: Path) -> None:

@@ -9,11 +9,11 @@ from functools import cache
 from pathlib import Path
 
 _BPF = {"x86_64": 321, "aarch64": 280}.get(os.uname().machine, -1)
-_CREATE, _LOOK_UP, _UPDATE, _DELETE, _LOAD, _PIN, _ATTACH = 0, 1, 2, 3, 5, 6, 17
+_CREATE, _LOOK_UP, _UPDATE, _DELETE, _LOAD, _PIN, _OPEN, _ATTACH, _LINK = 0, 1, 2, 3, 5, 6, 7, 17, 28
 _HASH, _TRACE_EVENT, _RAW_TRACEPOINT, _TRACING = 1, 5, 17, 26
-_AT_ENTRY, _MAY_REFUSE = 24, 26
+_AT_ENTRY, _MAY_REFUSE, _AT_EVENT = 24, 26, 41
 _SET_PROGRAM = 0x40042408
-_WRITE_ONLY = 16
+_READ_ONLY, _WRITE_ONLY = 8, 16
 _LICENCE = b"Apache-2.0"  # so the helpers that read the kernel's memory are not for us
 FRAME = 10  # the register that points past the stack
 EQUAL, ABOVE, UNEQUAL, BELOW = 0x10, 0x20, 0x50, 0xA0
@@ -29,6 +29,17 @@ class Table:
     def __init__(self, size: int, is_secret: bool = False) -> None:
         """Only the programs can read a secret one."""
         self.descriptor = _call(_CREATE, struct.pack("5I", _HASH, 8, 8, size, _WRITE_ONLY * is_secret))
+
+    @classmethod
+    def pinned(cls, pin: Path) -> "Table":
+        """Only for reading."""
+        table, path = cls.__new__(cls), ctypes.create_string_buffer(bytes(pin))
+        table.descriptor = _call(_OPEN, struct.pack("Q2I", ctypes.addressof(path), 0, _READ_ONLY))
+        return table
+
+    def pin(self, pin: Path) -> None:
+        _pin(self.descriptor, pin)
+        pin.chmod(0o644)
 
     def get(self, key: int) -> int:
         """0 if it is missing."""
@@ -123,11 +134,14 @@ class Program:
         finally:
             os.close(program)
 
-    def attach_to_event(self, event: int) -> None:
+    def attach_to_event(self, event: int, pin: Path | None = None) -> None:
         """One from `perf_events.py`. Register 6 then points to its fields."""
-        program = self._load(_TRACE_EVENT)
+        program = self._load(_TRACE_EVENT, result=1)  # which leaves the event to whoever else traces it
         try:
-            fcntl.ioctl(event, _SET_PROGRAM, program)
+            if pin:
+                _pin_link(_call(_LINK, struct.pack("3I", program, event, _AT_EVENT)), pin)
+            else:
+                fcntl.ioctl(event, _SET_PROGRAM, program)
         finally:
             os.close(program)
 
@@ -136,21 +150,14 @@ class Program:
         when = _MAY_REFUSE if may_refuse else _AT_ENTRY
         program = self._load(_TRACING, struct.pack("44xI36xI", when, _function_id(name)))
         try:
-            link, path = (
-                _call(_ATTACH, struct.pack("QI", 0, program)),
-                ctypes.create_string_buffer(bytes(pin)),
-            )
+            _pin_link(_call(_ATTACH, struct.pack("QI", 0, program)), pin)
         finally:
             os.close(program)
-        try:
-            _call(_PIN, struct.pack("QI", ctypes.addressof(path), link))
-        finally:
-            os.close(link)
 
-    def _load(self, kind: int, more: bytes = b"") -> int:
+    def _load(self, kind: int, more: bytes = b"", result: int = 0) -> int:
         """The label `end` is added."""
         self.label("end")
-        self.finish(0)
+        self.finish(result)
         code = b""
         for at, (operation, register, source, offset, value) in enumerate(self._steps):
             offset = self._labels[offset] - at - 1 if isinstance(offset, str) else offset
@@ -159,6 +166,18 @@ class Program:
         return _call(
             _LOAD, struct.pack("2I2Q", kind, len(self._steps), *map(ctypes.addressof, buffers)) + more
         )
+
+
+def _pin_link(link: int, pin: Path) -> None:
+    try:
+        _pin(link, pin)
+    finally:
+        os.close(link)
+
+
+def _pin(descriptor: int, pin: Path) -> None:
+    path = ctypes.create_string_buffer(bytes(pin))
+    _call(_PIN, struct.pack("QI", ctypes.addressof(path), descriptor))
 
 
 def _function_id(name: str) -> int:

@@ -6,7 +6,6 @@ On a tmpfs it is a count of freed pages, which needs root. The service has a tmp
 """
 
 import os
-import re
 import tempfile
 import threading
 from contextlib import suppress
@@ -48,8 +47,7 @@ class _Kernel:
         return False
 
     def _count_pages(self) -> None:
-        text = perf_events.describe("filemap/mm_filemap_delete_from_page_cache")
-        fields = {name: int(at) for name, at in re.findall(r"(\w+);\soffset:(\d+)", text)}
+        number, fields = perf_events.describe("filemap/mm_filemap_delete_from_page_cache")
         (code := Program()).set(7, 1)
         if "order" in fields:  # from Linux 5.17
             code.load(1, 6, fields["order"], size=1)
@@ -59,7 +57,7 @@ class _Kernel:
         code.use(self.pages, FIND, _KEY)
         code.jump_if(0, EQUAL, 0, "end")
         code.add_at(0, 7)
-        code.attach_to_event(perf_events.open_event(int(text.partition("ID:")[2].split()[0])))
+        code.attach_to_event(perf_events.open_event(number))
 
     def _enrol(self) -> Program:
         code, namespace = Program(), os.stat("/proc/self/ns/pid")

@@ -1,6 +1,7 @@
 """A file system answers the damage that it finds with an error, which a script can miss.
 
 ext4 shows a count of those, and so does btrfs from Linux 5.14, where they cover rot in files too.
+For the reads and direct writes that a disk itself fails, there is `failed_requests.py`.
 """
 
 import fcntl
@@ -11,6 +12,7 @@ from contextlib import suppress
 from pathlib import Path
 
 from tidepool.checkpoint.file_systems import device_name
+from tidepool.drivers.sandbox.guards import failed_requests
 
 _FS_INFO, _FS_INFO_BYTES = 0x8400941F, 1024
 
@@ -21,20 +23,24 @@ class DiskErrors:
     def __init__(self, folders: Collection[Path]) -> None:
         self._ext4s = set(filter(None, map(_ext4_of, folders)))
         self._file_systems = set(filter(None, map(_btrfs_of, folders)))
+        self._disks = set(filter(None, map(failed_requests.disk_of, folders)))
+        self._failed_requests = failed_requests.counts() if self._disks else None
         self._counts = self._read()
 
     def are_new(self) -> bool:
         return any(count > self._counts.get(key, 0) for key, count in self._read().items())
 
-    def _read(self) -> dict[tuple[Path, str], int]:
+    def _read(self) -> dict[tuple[Path | int, str], int]:
         """By device and kind."""
-        counts: dict[tuple[Path, str], int] = {}
+        counts: dict[tuple[Path | int, str], int] = {}
         for path in (path for each in self._file_systems for path in each.glob("devinfo/*/error_stats")):
             with suppress(OSError):  # the device has been removed
                 counts |= {(path, kind): int(n) for kind, n in map(str.split, path.read_text().splitlines())}
         for path in self._ext4s:
             with suppress(OSError):
                 counts[path, ""] = int(path.read_text())
+        if table := self._failed_requests:
+            counts |= {(disk, ""): table.get(disk) for disk in self._disks}
         return counts
 
 

@@ -2,6 +2,7 @@
 
 import ctypes
 import os
+import re
 import struct
 from contextlib import ExitStack
 
@@ -12,14 +13,22 @@ _TASK_CLOCK, _INHERIT, _EXCLUDE_KERNEL = 1, 2, 32  # which that clock ignores, b
 _libc = ctypes.CDLL(None, use_errno=True)
 
 
-def describe(event: str) -> str:
-    """Its number and fields, from a mount of tracefs that is in no folder."""
+def mount_nowhere(kind: bytes) -> int:
+    """The mount is in no folder, and goes with that descriptor."""
     with ExitStack() as stack:
-        stack.callback(os.close, kind := _call(_FSOPEN, b"tracefs", 1))
-        _call(_FSCONFIG, kind, _CREATE, None, None, 0)
-        stack.callback(os.close, top := _call(_FSMOUNT, kind, 1, 0))
+        stack.callback(os.close, system := _call(_FSOPEN, kind, 1))
+        _call(_FSCONFIG, system, _CREATE, None, None, 0)
+        return _call(_FSMOUNT, system, 1, 0)
+
+
+def describe(event: str) -> tuple[int, dict[str, int]]:
+    """Its number and its fields' offsets."""
+    with ExitStack() as stack:
+        stack.callback(os.close, top := mount_nowhere(b"tracefs"))
         with open(os.open(f"events/{event}/format", os.O_RDONLY, dir_fd=top)) as file:
-            return file.read()
+            text = file.read()
+    fields = {name: int(at) for name, at in re.findall(r"(\w+)(?:\[\w+\])?;\soffset:(\d+)", text)}
+    return int(text.partition("ID:")[2].split()[0]), fields
 
 
 def open_event(number: int) -> int:

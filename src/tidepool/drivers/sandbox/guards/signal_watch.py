@@ -11,7 +11,7 @@ import threading
 from functools import cache
 
 from tidepool import linux
-from tidepool.drivers.sandbox.guards import bpf, brief_fills
+from tidepool.drivers.sandbox.guards import bpf, brief_fills, failed_requests
 from tidepool.drivers.sandbox.guards.bpf import (
     ABOVE,
     BELOW,
@@ -168,6 +168,7 @@ def load_and_give_up_rights() -> None:
     if os.geteuid():
         _load(os.getpid())
         brief_fills.load(os.getpid())
+        failed_requests.counts()
         linux.drop_capabilities(LENT_CAPABILITIES)
 
 
