@@ -72,6 +72,5 @@ A census of real servers under load found almost no garbage among old objects: 2
 ## Not yet bounded
 
 - The first step still reads each record once, and changes every job that has a slot: about 20 µs each.
-- A dispatch looks at each of a user's 1,000 kinds for each job.
 - The overview reads every started job: 0.1 s for 20,000.
 - A walk over everything still stops a controller whose memory has doubled, at most every six hours, and any server that is short of memory.

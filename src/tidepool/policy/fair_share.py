@@ -70,9 +70,7 @@ class FairQueue(Generic[Kind]):
         self._groups: dict[GroupName, _Standing] = {}
         self._served = 0
         self.resting: set[UserName] = set()  # they keep their places, and get no turn
-        self.passed_over: dict[
-            tuple[UserName, Kind], None
-        ] = {}  # lines that have missed a turn in this round
+        self.passed_over: list[tuple[UserName, Kind]] = []  # lines that have missed a turn in this round
 
     @property
     def users_waiting(self) -> int:
@@ -161,6 +159,7 @@ class FairQueue(Generic[Kind]):
         """Yields whose turn it is. The caller counts the slot before it asks for the next.
 
         A kind that has not fitted is taken not to fit for the rest of this round. `defers` is for one user.
+        So a round asks once about each line that it passes.
         """
         members = {
             party: sorted(each.rank() for each in users)
@@ -168,11 +167,15 @@ class FairQueue(Generic[Kind]):
         }
         parties = sorted((party.rank(), party) for party in members)  # a sorted list is a heap
         misfits: set[Kind] = set()
-        self.passed_over = {}
+        fronts: dict[UserName, list[tuple[int, int, Kind]]] = {}
+        self.passed_over.clear()
         while parties:
             _, party = heapq.heappop(parties)
             user = heapq.heappop(members[party])[-1]
-            if turn := self._first_that_fits(user, fits, defers, misfits):
+            if user not in fronts:
+                lines = enumerate(self._lines.get(user, {}).items())
+                fronts[user] = sorted((line.first(), index, kind) for index, (kind, line) in lines)
+            if turn := self._first_that_fits(user, fronts[user], fits, defers, misfits):
                 self.note_served(user)
                 yield turn
                 heapq.heappush(members[party], self._standing(user).rank())
@@ -188,19 +191,24 @@ class FairQueue(Generic[Kind]):
     def _first_that_fits(
         self,
         user: UserName,
+        fronts: list[tuple[int, int, Kind]],
         fits: Callable[[Kind], bool],
         defers: Callable[[UserName, Kind], bool],
         misfits: set[Kind],
     ) -> tuple[Kind, int] | None:
+        """`fronts` is a heap of the user's lines, as they were when last seen."""
         lines = self._lines.get(user, {})
-        fronts = [(kind, line.first()) for kind, line in lines.items()]
-        for kind, place in sorted(fronts, key=lambda front: front[1]):
-            if kind not in misfits and fits(kind):
-                if defers(user, kind):
-                    continue
+        while fronts:
+            place, index, kind = fronts[0]
+            if (line := lines.get(kind)) and line.first() != place:
+                heapq.heapreplace(fronts, (line.first(), index, kind))
+                continue
+            if line and (kind in misfits or not fits(kind)):
+                misfits.add(kind)
+                self.passed_over.append((user, kind))
+            elif line and not defers(user, kind):
                 return kind, place
-            misfits.add(kind)
-            self.passed_over[user, kind] = None
+            heapq.heappop(fronts)
         return None
 
     def _standing(self, user: UserName) -> _Standing:

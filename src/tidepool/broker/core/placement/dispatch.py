@@ -15,17 +15,18 @@ from tidepool.broker.core.jobs.records import Jobs
 from tidepool.broker.core.jobs.transitions import waiting_state
 from tidepool.broker.core.outbox import Outbox
 from tidepool.broker.core.placement.directory import Demand, Directory
-from tidepool.broker.core.placement.reservations import Claimant, Reservations
+from tidepool.broker.core.placement.overtaking import Overtaking
+from tidepool.broker.core.placement.reservations import Reservations
 from tidepool.broker.core.settings import Clock, Settings
 from tidepool.model.campuses import allows
-from tidepool.model.fleet import HostState, Room, bound_platform
+from tidepool.model.fleet import HostState, Offer, Room, bound_platform
 from tidepool.model.ids import CampusName, HostName, JobId, UserName
 from tidepool.model.job import JobState
 from tidepool.model.site_messages import MOST_MISFITS, Load
 from tidepool.policy.fair_share import FairQueue
 
 MAX_DISPATCHES_PER_ROUND = 1_000  # keeps the event loop moving; the next drain carries on
-MOST_RESERVING = 8  # users in a round, since each has every host compared
+FEW_MISFITS = 20  # in a round. More are worth a look at every free host, which rules most of them out.
 MOST_UNSEEN = 100  # a controller places all that it is sent in one turn, and is silent meanwhile
 SIBLINGS_PULL = 0.04  # of a campus's slots: an array's inputs then cross fewer uplinks
 WORTH_A_WAIT = 0.1  # of its slots: a campus that is so much emptier is waited for, while it places jobs
@@ -193,19 +194,24 @@ class Dispatcher:
             places.search_afresh()
 
     def _turns(self, places: "_Places") -> Iterator[tuple[Place, int]]:
-        weighed: set[Claimant] = set()
-        served: list[Claimant] = []
+        def may_fit(demand: Demand) -> bool:
+            return len(self._queue.passed_over) < FEW_MISFITS or places.may_have_room(demand)
+
+        overtaking = Overtaking(self._queue, self._directory, self.reservations, self._open_to, may_fit)
         turns = self._queue.turns(
-            lambda each: self._best_place(each, places) is not None, partial(self._defers, places)
+            lambda each: may_fit(each) and self._best_place(each, places) is not None,
+            partial(self._defers, places, overtaking),
         )
         for demand, in_line in turns:
             number = split_place(in_line)[0]
-            if self._queue.passed_over and self._reserve_ahead_of(number, demand, weighed, served):
+            if self._queue.passed_over and overtaking.reserve_ahead_of(
+                self._jobs.numbered(number).submission.user, demand
+            ):
                 places.search_afresh()
             if place := self._best_place(demand, places, number):
                 yield place, in_line
 
-    def _defers(self, places: "_Places", user: UserName, demand: Demand) -> bool:
+    def _defers(self, places: "_Places", overtaking: Overtaking, user: UserName, demand: Demand) -> bool:
         """Jobs that wait on a campus for disk go in the order of their coming, so none joins out of turn."""
         if not (places.short_of_disk and self._queue.slots(user)):
             return False
@@ -214,41 +220,11 @@ class Dispatcher:
             return False
         offer = self._directory.lines[place.host].offer
         return any(
-            other != user and (place.campus, kind) in places.short_of_disk and offer and kind.met_by(offer)
-            for other, kind in self._queue.passed_over
-        )
-
-    def _reserve_ahead_of(
-        self, number: int, rival: Demand, weighed: set[Claimant], served: list[Claimant]
-    ) -> bool:
-        """A job is about to overtake those that have missed their turns. False if no host was kept."""
-        user, has_kept = self._jobs.numbered(number).submission.user, False
-        for claimant in map(Claimant._make, self._queue.passed_over):
-            if len(served) >= MOST_RESERVING:
-                break
-            if claimant in weighed or not self._is_ahead(claimant.user, user):
-                continue
-            if campuses := self._contested(claimant.demand, rival):
-                is_owed = partial(self._is_ahead, claimant.user, user)
-                if self.reservations.reserve(claimant, campuses, is_owed):
-                    has_kept = True
-                    served.append(claimant)
-                if is_owed():  # so it can have no more in this round
-                    weighed.add(claimant)
-        return has_kept
-
-    def _is_ahead(self, user: UserName, other: UserName) -> bool:
-        """One's own older jobs are too."""
-        return self._queue.rank(user) <= self._queue.rank(other)
-
-    def _contested(self, demand: Demand, rival: Demand) -> list[CampusName]:
-        """Where it could gather room, if it lacks nothing else, and such a rival could take that room."""
-        campuses = {campus: self._directory.campuses[campus] for campus in self._open_to(demand)}
-        offers = (offer for hosts in campuses.values() for offer in hosts.free)
-        if not any(demand.met_by(offer) and rival.met_by(offer) for offer in offers):
-            return []
-        return (
-            [] if any(next(hosts.hosts_for(demand), None) for hosts in campuses.values()) else list(campuses)
+            campus == place.campus
+            and overtaking.has_passed_another(user, kind)
+            and offer
+            and kind.met_by(offer)
+            for campus, kind in places.short_of_disk
         )
 
     def _begin_period(self, keep_ripened: bool) -> None:
@@ -371,6 +347,7 @@ class _Places:
         self._unripe = unripe
         self._left: dict[HostName, Room] = {}
         self._searches: dict[tuple[CampusName, Demand], Iterator[Place]] = {}
+        self._roomiest: list[tuple[int, int, Offer]] | None = None
         for place in taken:
             self.take(place)
 
@@ -378,6 +355,20 @@ class _Places:
         if (campus, demand) not in self._searches:
             self._searches[campus, demand] = self._search(campus, demand)
         return next(self._searches[campus, demand], None)
+
+    def may_have_room(self, demand: Demand) -> bool:
+        """By the most free memory and cores on any host of each offer."""
+        if self._roomiest is None:
+            offers = (each for hosts in self._directory.campuses.values() for each in hosts.free.items())
+            free = (([room.free for room in rooms.values()], offer) for offer, rooms in offers if rooms)
+            most = ((max(x.memory for x in each), max(x.cores for x in each), offer) for each, offer in free)
+            self._roomiest = sorted(most, key=lambda each: -each[0])
+        for memory, cores, offer in self._roomiest:
+            if demand.needs.memory > memory:
+                break
+            if demand.needs.cores <= cores and demand.met_by(offer):
+                return True
+        return False
 
     def is_ready(self, place: Place) -> bool:
         room = self._room(place.host)
@@ -389,6 +380,7 @@ class _Places:
 
     def search_afresh(self) -> None:
         """After a host was reserved or released."""
+        self._roomiest = None
         self._searches.clear()
         self.short_of_disk.clear()
 
