@@ -16,7 +16,6 @@ State: open.
 | Seeds 1037, 1038, 1047, 1072, 1171 and 1188 of `drills.chaos --long-jobs` failed on dd2eb69c, which may be the check's fault. On 0.6.0, 110011188 and 110020990 failed a duty, with options that were not recorded. | [Fault simulation](../fault-simulation.md) has the last two |
 | Brokers and controllers of 0.5.0 grew by 1.4 and 1.8 MiB an hour, and a leader reached 1.6 GB | [Measuring 0.5.0](../measuring-0.5.0.md), [real full hosts](../real-full-hosts.md) |
 | One of six emulated pools of full size never finished its first saves, after 70 s of overloaded cores | [Where it breaks next](../where-the-time-goes.md#where-it-breaks-next) |
-| Both times that a powered-off leader came back, the other two lost the term for 1 s, after about 3 s without writes | `drills.run drills/scenarios/promises-servers.toml --nat 0.33 --seed 620574`, at 8026e024 |
 | A first pause grew 18 times for 10.6 times the size, and brief programs lose 13 to 18% before any restore | [Real programs](../real-programs-benchmark.md), [full speed](../full-speed.md) |
 
 That run of 20,000 jobs also doubted 3 holders' claims and 37 users' charges. A later run raised both doubts again, and there [they were the checks' own](../doubts-at-full-size.md). The earlier record was not read again.

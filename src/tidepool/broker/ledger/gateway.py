@@ -230,6 +230,9 @@ class Gateway:
         reply = await self._request("GET", self._turn, "version", None, aiohttp.ClientTimeout(2.0))
         return tuple(map(int, re.findall(r"\d+", msgspec.json.decode(reply)["etcdcluster"])[:2]))
 
+    async def metrics(self) -> str:
+        return (await self._request("GET", self._turn, "metrics", None, aiohttp.ClientTimeout(2.0))).decode()
+
     async def _post(self, turn: int, path: str, content: bytes, deadline: aiohttp.ClientTimeout) -> bytes:
         return await self._request("POST", turn, f"v3/{path}", content, deadline)
 

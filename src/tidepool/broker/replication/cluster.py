@@ -1,5 +1,8 @@
 """Who is in the running cluster, and the changes to that."""
 
+import asyncio
+import re
+
 from msgspec import Struct, field
 
 from tidepool.broker.ledger.etcd import OPEN, RECORDS, barrier, record_steps
@@ -15,6 +18,7 @@ from tidepool.net.addresses import checked_address
 
 GENERATION = b"cluster/generation"  # absent until the founder has copied every record in
 SEATS = b"cluster/seat/"
+BEATS_SECONDS = 0.1  # in which etcd sends at least one heartbeat
 
 
 class Garbled(Unanswered):
@@ -123,6 +127,20 @@ class Cluster:
 
     async def remove(self, member: Member) -> None:
         await self.gateway.ask_once("cluster/member/remove", {"ID": str(member.id)}, _Members)
+
+    async def has_no_stream_to(self, member: Member) -> bool:
+        """Then each heartbeat is posted by itself, and fails. A stream that times out fails only once."""
+        before = await self._failed_sends_to(member)
+        for _ in range(2):
+            await asyncio.sleep(BEATS_SECONDS)
+            if before >= (before := await self._failed_sends_to(member)):
+                return False
+        return True
+
+    async def _failed_sends_to(self, member: Member) -> float:
+        line = rf'^etcd_network_peer_sent_failures_total{{To="{member.id:x}"}} (\S+)'
+        pages = [await self.gateway.only(each).metrics() for each in self.gateway.endpoints()]
+        return sum(float(count) for page in pages for count in re.findall(line, page, re.MULTILINE))
 
     async def hand_lead_to(self, member: Member) -> None:
         await self.gateway.ask_once("maintenance/transfer-leadership", {"targetID": str(member.id)}, object)

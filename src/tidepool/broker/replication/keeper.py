@@ -56,6 +56,7 @@ STEP_SECONDS = 0.1
 WAIT_SECONDS = 0.5
 OFFER_SECONDS = 2.0
 CATCH_UP_SECONDS = 900.0
+STREAMS_SECONDS = 15.0  # for etcd's two streams to a member to fill and time out, one after the other
 ONLY_DISK_IS_DAMAGED = "The only broker's ledger and its spare are both damaged. Restore a backup."
 ONLY_DISK_IS_EMPTY = (
     "The only broker's disk is empty. Put it back, restore a backup, or run `tidepool broker recover DIR` "
@@ -88,6 +89,7 @@ class Keeper:
         self._own = self._cluster([folder.local_address])
         self._origin = Origin(folder.data)
         self._has_read_after_revocation = False
+        self._streams_end_by = time.monotonic() + STREAMS_SECONDS
         self.alarm = asyncio.Event()  # set it when damage has been read from any member
         tls, endpoints = client_context(credentials), self._own.gateway.endpoints
         open_own = partial(open_gateway, tls, folder.source_ip, endpoints)
@@ -147,8 +149,17 @@ class Keeper:
             await self._ask_to_found(cluster, view, own, needed)
         elif not self._peers.standing.rest and self._storage.may_have_more_than(await _id_of(cluster)):
             await self._rest()
+        elif await self._removal_would_stall(cluster, view):
+            self._peers.say("Waiting for the others' connections to this broker's last member to close.")
         else:
             await self._join(cluster, view)
+
+    async def _removal_would_stall(self, cluster: Cluster, view: View) -> bool:
+        """A power cut closes no connection. To remove a member, etcd stops until its writes to it end."""
+        former = view.member_at(self._me)
+        if not former or time.monotonic() > self._streams_end_by:
+            return False
+        return not await cluster.has_no_stream_to(former)
 
     async def _set_aside_what_it_lacks(self, cluster: Cluster) -> None:
         """A broker that was given up may have been revoked too, and have the only copy of some jobs."""
