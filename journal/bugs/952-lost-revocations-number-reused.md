@@ -1,6 +1,6 @@
 # 952: after a restore, any cancellation hid a revocation that only the administrator's client knew of
 
-State: fixed, but for the limit below.
+State: fixed.
 
 **Found by** independent testing of the fixes for 706 and 766.
 
@@ -9,8 +9,6 @@ State: fixed, but for the limit below.
 **Fix.** Every recovery moves the counter into its own era, and the client's number is looked up in the log. This needs a skip to be no gap, which is 953.
 The same mistake was in a revocation on a disk that is not yet confirmed: if the disk proved old, it hid the lost withdrawal of that number. The first one there now skips too.
 
-**Limit.** The log forgets all but the latest 4,000. If as many are made between the restore and the administrator's first request, the client's number passes for a forgotten one.
+**After 4,000 more.** The log forgets all but that many, so the client's number then passed for a forgotten one. As the log forgets, it now keeps its gaps among the skipped numbers. That costs a row for each recovery, and about 0.1 ms for each revocation once the log is full.
 
-**Tests.** The first and third in `tests/broker_core/test_core_revocation_log.py`.
-
-The limit is an expected failure in `tests/broker_core/test_core_known_limits.py`.
+**Tests.** The first, the third and the last two in `tests/broker_core/test_core_revocation_log.py`.

@@ -1,17 +1,11 @@
 """What a restore, a merge or a new key still loses, lets in or keeps waiting."""
 
-import pytest
-
 from tests.broker_core.harness import Pool
 from tests.broker_core.test_core_absent_holders import restore_with_north
-from tests.broker_core.test_core_access import revoke_unheard_and_restore
 from tests.broker_core.test_core_lost_writes import commit_other_output, give_up
 from tests.broker_core.test_core_open_faults import is_open
 from tests.broker_core.test_core_two_histories import ids
 from tests.server.test_merged_ledgers import merge
-from tidepool.model.errors import TidepoolError
-from tidepool.model.revocations import KEPT_REVOCATIONS
-from tidepool.model.views import JoinGrant, Role
 
 
 @is_open("921: hosts keep copies only under the first job's id")
@@ -26,17 +20,6 @@ def test_a_twin_has_the_checkpoint_that_hosts_held():
     merge(pool, lost)
     [_, twin] = ids(pool)
     assert pool.record(twin).saved == theirs.saved
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="952: it passes for a forgotten one")
-def test_a_lost_revocation_is_noticed_however_many_have_followed():
-    pool, given = revoke_unheard_and_restore(was_away=False)
-    for number in range(KEPT_REVOCATIONS + 1):
-        pool.core.members.add_join_token(JoinGrant(Role.HOST, "north", "north-a"), str(number))
-        pool.core.members.revoke_join_token(str(number))
-    pool.core.trust.hear_administrator(*given)
-    with pytest.raises(TidepoolError):
-        pool.core.accounts.authenticate("bob-token")
 
 
 @is_open("314: any two hosts may hold a save that the restored ledger lacks")

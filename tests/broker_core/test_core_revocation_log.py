@@ -10,8 +10,9 @@ from tests.broker_core.harness import SIGNER, refused
 from tests.broker_core.test_core_access import restore, revoke_unheard_and_restore
 from tests.broker_core.test_core_trust import Witnessed
 from tidepool.broker.backup.restore import _recovered
-from tidepool.broker.core.outbox import REVOCATION_COUNTER
-from tidepool.broker.core.schema import LEAST_SKIP, Table
+from tidepool.broker.core.outbox import REVOCATION_COUNTER, Outbox
+from tidepool.broker.core.schema import LEAST_SKIP, LedgerRows, Table
+from tidepool.broker.core.settings import Clock
 from tidepool.model.errors import Code
 from tidepool.model.revocations import KEPT_REVOCATIONS, Revocation, Revoked
 from tidepool.model.site_messages import SiteHello
@@ -184,3 +185,32 @@ def test_a_controller_that_shows_a_revocation_that_does_not_verify_covers_no_rev
         kept[-1] = replace(kept[-1], **change)
     restore(pool, backup)
     assert "No controller knows of them all" in pool.core.trust.explain()
+
+
+def revoke_tokens(pool, names):
+    for name in names:
+        pool.core.members.add_join_token(JoinGrant(Role.HOST, "north", "north-a"), name)
+        pool.core.members.revoke_join_token(name)
+    pool.flush()
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_a_lost_revocation_is_noticed_however_many_have_followed(restarts):
+    pool, given = revoke_unheard_and_restore(was_away=False)
+    revoke_tokens(pool, ["first"])
+    logged = [*pool.core._outbox.revocations]
+    revoke_tokens(pool, map(str, range(KEPT_REVOCATIONS + 1)))
+    if restarts:
+        pool.restart()
+    assert not any(map(pool.core._outbox.lacks_revocation, logged))
+    pool.core.trust.hear_administrator(*given)
+    refused(Code.UNAVAILABLE, pool.core.accounts.authenticate, "bob-token")
+
+
+def test_so_is_one_from_before_the_first_that_the_ledger_has(monkeypatch):
+    monkeypatch.setattr("tidepool.broker.core.outbox.KEPT_REVOCATIONS", 2)
+    outbox = Outbox(LedgerRows(()), "term", SIGNER, Clock(0.0, 0.0))
+    outbox.skip(REVOCATION_COUNTER, 2)
+    for name in "abcd":
+        outbox.log_revocation(Revoked.TOKEN, name)
+    assert [each for each in range(1, 8) if outbox.lacks_revocation(each)] == [1, 2, 7]

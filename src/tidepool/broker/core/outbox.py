@@ -37,6 +37,7 @@ LinkId: TypeAlias = int  # one connection of one controller
 CUT_AT_WRITES = 400
 CUT_AT_BYTES = 500 << 10
 REVOCATION_COUNTER = "withdrawal"
+_NEVER_LOGGED = "unlogged-revocation"  # among the skipped numbers
 _FORGONE_COUNTER = "forgone"  # an administrator has gone on without any lost revocations up to this one
 
 _encode = msgspec.msgpack.Encoder().encode
@@ -156,7 +157,8 @@ class Outbox:
         """As against having logged, forgotten or forgone it."""
         if number in self.revocations or number <= self.last_issued(_FORGONE_COUNTER):
             return False
-        return len(self.revocations) < KEPT_REVOCATIONS or number > min(self.revocations)
+        is_recent = len(self.revocations) < KEPT_REVOCATIONS or number > min(self.revocations)
+        return is_recent or self.skipped.has(_NEVER_LOGGED, number)
 
     def forgo_revocations(self) -> None:
         """The next one follows a number that nobody has, so the gap shows to any older ledger too."""
@@ -192,8 +194,17 @@ class Outbox:
         self.put(Table.REVOCATION.key(str(revocation.number)), revocation)
         self._post += [(link, (revocation,)) for link in sorted(self.witnesses)]
         if len(self.revocations) > KEPT_REVOCATIONS:
-            oldest = self.revocations.pop(next(iter(self.revocations)))
-            self.delete(Table.REVOCATION.key(str(oldest.number)))
+            self._forget_oldest_revocation()
+
+    def _forget_oldest_revocation(self) -> None:
+        """The gaps in the log are kept, so that a lost one cannot pass for a forgotten one."""
+        oldest = self.revocations.pop(min(self.revocations))
+        self.delete(Table.REVOCATION.key(str(oldest.number)))
+        gaps = self.skipped.add(_NEVER_LOGGED, oldest.number, min(self.revocations) - 1)
+        if not oldest.after and not self.skipped.has(_NEVER_LOGGED, oldest.number - 1):  # the very first
+            gaps |= self.skipped.add(_NEVER_LOGGED, 0, oldest.number - 1)
+        for key, row in gaps.items():
+            self.put_encoded(key, row)
 
     def note_change(self, job: JobId, *, of_state: bool = True) -> None:
         """An array shows only its jobs' states."""
