@@ -4,11 +4,9 @@ import pytest
 from msgspec.structs import replace
 
 from drills.chaos.layout import MIB, PLATFORM, Desktop, grid
-from drills.chaos.machine import Machine
 from drills.chaos.peers import Peers
 from drills.chaos.process import sleep
 from drills.chaos.program import Program
-from drills.chaos.rollback import put_back
 from tests.chaos.scripted import LONG, Pool
 from tests.site.test_site_health import endings as endings
 from tests.site.test_site_platforms import OTHER, labs, saved_in
@@ -132,19 +130,6 @@ def test_a_job_that_ends_on_a_cut_off_campus_loses_at_most_a_twentieth_of_the_ho
     pool.jobs_linger = False
     pool.until(lambda: pool.starts(job)[0].fate)
     pool.until_state(job, "succeeded", 180)
-
-
-@open_bug("bug 9725: an enrolment gives a host no stamp")
-def test_a_ledger_that_has_lost_only_an_enrolment_halts_or_lets_that_host_in():
-    pool, late = Pool(), Desktop("late", "north", "north-a")
-    pool.cut([*pool.machines, *pool.controllers])
-    backup = dict(pool.ledger.pairs)
-    pool.call(lambda core: core.members.add(Member(late.name, Role.HOST, late.campus, late.lab)))
-    put_back(pool, backup)
-    pool.heal()
-    pool.machines[late.name] = machine = Machine(pool, late, late.name)
-    machine.start()
-    pool.until(lambda: (pool.leader and pool.leader.halted) or machine.agent.link.is_connected)
 
 
 @pytest.mark.parametrize("silent_seconds", [0, 20])

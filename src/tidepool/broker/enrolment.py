@@ -20,6 +20,7 @@ from tidepool.broker.peers import BrokerPeers
 from tidepool.durable import write_file
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.fleet import HostInfo
+from tidepool.model.job import Stamp
 from tidepool.model.views import Member, UserRequest
 from tidepool.net.addresses import checked_address, checked_listen_address
 from tidepool.net.brokers import exchange
@@ -87,7 +88,7 @@ def enrolment_routes(
 
         level = request.query.get(LEVEL_PARAMETER, "")[:9]
 
-        def admit(core: BrokerCore) -> tuple[Member, Servers]:
+        def admit(core: BrokerCore) -> tuple[Member, Servers, Stamp]:
             if not core.trust.is_grave and core.members.grant_of(secret).role is Role.BROKER:
                 core.old_brokers.require_may_join(int(level) if level.isdecimal() else None)
             key = fingerprint(asked.public_key)
@@ -108,14 +109,14 @@ def enrolment_routes(
                 inside=asked.inside,
                 hardware=asked.hardware,
             )
-            return member, _servers(core, member.name, member.campus)
+            return member, _servers(core, member.name, member.campus), core.stamp()
 
         refuse_if_abandoned(request)
-        member, known = await leadership.call(admit)
+        member, known, stamp = await leadership.call(admit)
         identity = _identity_of(member)
         certificate = certify(keys, identity, asked.public_key, member.address)
         shared_keys = keys if member.role is Role.BROKER else None
-        return json_response(Enrolled(identity, certificate, known.brokers, shared_keys, known.inside))
+        return json_response(Enrolled(identity, certificate, known.brokers, shared_keys, known.inside, stamp))
 
     async def renew(request: web.Request) -> web.Response:
         shown = (await _read(request, Renewal)).certificate

@@ -176,7 +176,9 @@ class Agent:
     def hello(self) -> Hello:
         self.vault_line.doubt()
         known = self._memory.known
-        hello = self._core.hello(self.port, known.generation, known.stamp, self._now())
+        hello = self._core.hello(
+            self.port, known.generation, known.stamp or self._memory.first_stamp, self._now()
+        )
         return replace(
             hello,
             offer=replace(

@@ -102,6 +102,8 @@ def complete(path: Path, settings: NodeFile, authority: str, enrolled: Enrolled)
     write_file(layout.credentials.certificate, enrolled.certificate.encode(), 0o644)
     if enrolled.pool_keys:
         write_checked(layout.pool_keys, enrolled.pool_keys)
+    if enrolled.stamp and enrolled.identity.role is Role.HOST:
+        write_file(layout.first_stamp, msgspec.json.encode(enrolled.stamp))  # it has a MAC
     write_inside_addresses(layout, enrolled.inside)
     others = tuple(broker for broker in enrolled.brokers if broker != (settings.advertise or settings.listen))
     write_settings(path, msgspec.structs.replace(settings, brokers=others))

@@ -6,6 +6,7 @@ from msgspec import Struct
 
 from tidepool.model.hardware import Hardware
 from tidepool.model.ids import Address
+from tidepool.model.job import Stamp
 from tidepool.model.views import Request
 from tidepool.net.identity import Identity
 from tidepool.node.folder import PoolKeys
@@ -40,6 +41,7 @@ class Enrolled(Struct, frozen=True):
     brokers: tuple[Address, ...]
     pool_keys: PoolKeys | None = None  # for a broker
     inside: dict[Address, Address] = {}  # see `Welcome`
+    stamp: Stamp | None = None  # for a host to show to a ledger that has lost this enrolment
 
 
 class Renewal(Struct, frozen=True):

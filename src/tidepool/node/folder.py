@@ -46,6 +46,7 @@ class Layout:
         self.known_brokers = keys / "brokers.txt"  # hosts and controllers only
         self.inside_addresses = keys / "inside.txt"  # likewise
         self.hardware = keys / "hardware.json"  # of the machine on which a host joined
+        self.first_stamp = keys / "stamp.json"  # of a host's enrolment
         self.joining = keys / "joining"  # until an unattended join has set up the service too
         self.pool_keys = keys / "pool.json"  # brokers only
         tls = self.credentials.files

@@ -40,6 +40,7 @@ class Known(Struct, frozen=True):
 class Memory:
     def __init__(self, path: Path, on_damage: Callable[[str], None] = lambda _: None) -> None:
         self.path = path
+        self.first_stamp: Stamp | None = None  # its enrolment's, which says nothing of the ends that it saw
         self.on_brokers: Callable[[tuple[Address, ...]], None] = lambda brokers: None
         self.on_inside: Callable[[dict[Address, Address]], None] = lambda inside: None
         self.known = self._written = recall(path, Known, on_damage)
