@@ -14,9 +14,10 @@ from typing import Any
 
 from tidepool.client.executor.job.graph import CACHED, Graph, Reading, in_libraries
 from tidepool.client.executor.job.parcel import Imports, Parcel, Source, State, Variable
-from tidepool.client.executor.own_modules import OwnModules, imports_of_file
+from tidepool.client.executor.own_modules import OwnModules, imports_of_file, reads_the_script
 from tidepool.client.executor.pickler import Arguments, Pickler, optional
-from tidepool.client.executor.settings import generator_settings, library_settings
+from tidepool.client.executor.settings import assigned_settings, generator_settings, library_settings
+from tidepool.client.executor.views import shared_views
 
 MOST_NAMES = 1000
 SMALL_BYTES = 16 << 10  # a value that also travels alone, in case the statement that makes it fails
@@ -62,10 +63,15 @@ class Function:
 
     def _pack(self, modules: set[str], defined: dict[str, object]) -> dict[int, object]:
         in_libraries.cache_clear()
-        value = self._function, [*library_settings(), *self._generators], self._initializer, defined
+        variables, settings = dict(defined), [*library_settings(), *assigned_settings(self._own)]
+        value = self._function, [*settings, *self._generators], self._initializer, variables
         _with_definitions(trial := Pickler(self._own), value)
-        names = {*trial.modules, *modules}
-        while more := (packing := _Packing(self._own, value, names)).further_modules():
+        sources = self._own.sources({*trial.modules, *modules})
+        if any(reads_the_script(each.text) for each in sources.values()):
+            variables |= trial.of_the_script(list(vars(sys.modules["__main__"]))) | defined
+            _with_definitions(trial := Pickler(self._own), value)
+        names, held = {*trial.modules, *modules}, [*trial.variables, variables]
+        while more := (packing := _Packing(self._own, value, names, held)).further_modules():
             names |= more
         self._modules, self._defined, self._has = modules, defined, packing.objects
         if packing.parcel != self.parcel:  # or calls would keep many copies of it
@@ -74,13 +80,14 @@ class Function:
 
 
 class _Packing:
-    def __init__(self, own: OwnModules, value: object, modules: set[str]) -> None:
+    def __init__(self, own: OwnModules, value: object, modules: set[str], held: list[object]) -> None:
         first = _imported_by_the_script(own)
         self._own, self._graph, self.sources = own, Graph(own), own.sources({*first, *modules})
         others = (name for name in reversed(list(sys.modules)) if name in self.sources and sys.modules[name])
         imported = list(dict.fromkeys((*first, *others)))
         owners = self._graph.read(sys.modules[name] for name in imported)
-        function = _with_definitions(pickler := Pickler(own, graph=self._graph), value)
+        views = shared_views(held, own, self._graph.addresses)
+        function = _with_definitions(pickler := Pickler(own, graph=self._graph, views=views), value)
         self.objects = {key: each for key, (_, each) in pickler.memo.copy().items()}  # all that it has, by id
         self.objects |= {key: self._graph.at(address) for key, address in self._graph.addresses.items()}
         self._classes, self._reached = dict(pickler.bare), set[str]()

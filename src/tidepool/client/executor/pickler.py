@@ -14,7 +14,7 @@ import operator
 import re
 import sys
 import threading
-from collections.abc import Callable, Container
+from collections.abc import Callable, Container, Iterable
 from enum import Enum, EnumMeta
 from pathlib import Path, WindowsPath
 from types import CodeType, FunctionType, ModuleType
@@ -28,8 +28,8 @@ from tidepool.client.executor.job import generators, lacking, unpickling
 from tidepool.client.executor.job.caches import entries_of
 from tidepool.client.executor.job.graph import CACHED, Graph, has_its_name, in_libraries
 from tidepool.client.executor.own_modules import OwnModules, imports_in, names_in, texts_in
+from tidepool.client.executor.views import as_part_of
 
-_SMALL_ARRAY_BYTES = 1 << 20
 _LOCKS = {type(make()): make for make in (threading.Lock, threading.RLock)}
 _GENERIC = functools.singledispatch(print).__code__  # type: ignore[attr-defined]
 _VIEWS = {type(unpickling.view_of({}, kind)): kind for kind in ("proxy", "keys", "values", "items")}
@@ -61,13 +61,15 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         named_below: int = sys.maxsize,
         is_state: bool = False,
         is_trial: bool = False,
+        views: dict[int, Any] | None = None,
     ) -> None:
         """The objects of the variables in `graph` whose numbers are below `named_below` are only named."""
         self._file = io.BytesIO()
         super().__init__(self._file)
         self._own, self._graph, self._named_below = own, graph or Graph(own), named_below
         self._is_state, self._is_trial = is_state, is_trial
-        self._wanted: set[int] = set()  # the ids of the script's variables that go
+        self._views = views or {}
+        self.variables: list[object] = []  # the script's that go, and the code that holds others
         self._unlisted: dict[int, ModuleType] = {}  # by the ids of their dictionaries
         self.modules: dict[str, None] = {}
         self._sets: dict[int, sets.InOrder] = {}
@@ -124,20 +126,11 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         return None if kind.__module__ in self._own else in_libraries(kind).get(id(value))
 
     def _view(self, array: Any) -> Any:
-        """An array that is part of another stays so. A script's small part of a large one is only copied."""
+        """An array that is part of another stays so."""
         kind = getattr(sys.modules.get("numpy"), "ndarray", None)
-        if type(array) is not kind or type(whole := array.base) is not kind:
-            return None
-        if not self._is_state and id(array) not in self._wanted:  # such as an argument of a `partial`
-            return None
-        is_dear = whole.nbytes > max(2 * array.nbytes, _SMALL_ARRAY_BYTES) and id(whole) not in self._wanted
-        if (
-            (is_dear and not self._is_state)
-            or whole.dtype.kind not in "biufc"
-            or not (whole.flags.forc and array.size)
-        ):
-            return None
-        return kind, (array.shape, array.dtype, whole, array.ctypes.data - whole.ctypes.data, array.strides)
+        if not self._is_state or type(array) is not kind or type(array.base) is not kind:
+            return self._views.get(id(array))
+        return as_part_of(array.base, array)
 
     def _instance(self, value: Any) -> Any:
         """`pickle` would copy the attributes into a new dictionary, and so part those who share one."""
@@ -205,6 +198,7 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         """It shares its module's one dictionary in the job, where cloudpickle would give it a copy."""
         make, (code, scope, *others), (attributes, slots), *rest = self._dynamic_function_reduce(function)
         module = function.__globals__.get("__name__", "")
+        self.variables.append(function)
         if function.__globals__ is getattr(sys.modules.get(module), "__dict__", None):
             if module == "__main__":
                 used = self._to_send(self._reached_by_name(function) | slots["__globals__"])
@@ -223,7 +217,7 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         return make, (code, scope, *others), (attributes, slots), *rest
 
     def _to_send(self, variables: dict[str, object]) -> dict[str, object]:
-        self._wanted.update(map(id, variables.values()))
+        self.variables += variables.values()
         return variables
 
     def _reached_by_name(self, function: FunctionType) -> dict[str, object]:
@@ -234,6 +228,11 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         has_it = "__main__" in imports_in(code) or any(scope.get(name) is script for name in used)
         has_it |= may_find_it and ("__name__" in used or "__main__" in texts_in(code))
         names = scope if has_it or _BY_NAME & used else re.findall(r"@(\w+)", texts_in(code))
+        return self.of_the_script(names)
+
+    def of_the_script(self, names: Iterable[str]) -> dict[str, object]:
+        """Those variables, as far as they can travel."""
+        scope = dict(vars(sys.modules["__main__"]))
         known = (name for name in names if name in scope and not name.startswith("__"))
         return {name: optional(scope[name]) for name in known if self._can_send(scope[name])}
 
@@ -242,6 +241,7 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         if (reduced := super().reducer_override(kind)) is NotImplemented or len(reduced) == 2:
             return reduced
         make, arguments, state, _, _, finish = reduced
+        self.variables.append(kind)
         slots = vars(kind).get("__slots__")
         if slots and type(kind) in (type, abc.ABCMeta) and not {"__dict__", "__weakref__"} & set(slots):
             # Without them its instances would come back with a dictionary, which the caller's cannot take.

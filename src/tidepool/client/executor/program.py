@@ -2,8 +2,10 @@
 
 import io
 import linecache
+import os
 import pickle
 import re
+import sys
 import zipfile
 from collections.abc import Callable, Iterable
 from pathlib import Path
@@ -13,6 +15,7 @@ import cloudpickle
 
 from tidepool.client import sent_files, sets
 from tidepool.client.executor.job import entry, unpickling
+from tidepool.client.executor.job.lacking import NOT_HERE, Lacking
 from tidepool.client.executor.job.parcel import Outcome
 from tidepool.client.executor.pickler import sent_classes
 from tidepool.model.errors import Code, TidepoolError
@@ -27,6 +30,10 @@ class RemoteTraceback(Exception):
 
 def result_of(outcome: Outcome) -> Any:
     """Returns or raises what the call did."""
+    script = os.path.abspath(getattr(sys.modules["__main__"], "__file__", ""))
+    for path in outcome.sought:
+        if path != script and os.path.exists(path):
+            raise Lacking(NOT_HERE.format(path))
     if not outcome.traceback:
         return _Unpickler(io.BytesIO(outcome.pickled)).load()
     try:

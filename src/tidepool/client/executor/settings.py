@@ -1,14 +1,18 @@
 """What a script sets in a library for the whole process. A job does not run the script, so these travel."""
 
+import ast
 import os
 import pickle
 import sys
-from collections.abc import Callable
-from functools import partial
+from collections.abc import Callable, Container
+from contextlib import suppress
+from functools import cache, partial, reduce
 from pathlib import Path
+from types import ModuleType
 from typing import Any
 
 _OF_DECIMAL = ("prec", "rounding", "Emin", "Emax", "capitals", "clamp")
+_OF_DIALECTS = "delimiter doublequote escapechar lineterminator quotechar quoting skipinitialspace strict"
 _SET_FILTERS = """
 import sys
 it.resetwarnings()
@@ -23,6 +27,13 @@ for name, level in value["levels"].items():
 for stream, level, formatter in value["streams"] * (not it.root.handlers):
     it.root.addHandler(handler := it.StreamHandler(getattr(sys, stream)))
     handler.setLevel(level), handler.setFormatter(formatter)
+"""
+_LOCAL = ("sys", "__main__")
+_ASSIGN = """
+try:
+    it.{} = value
+except AttributeError:  # a part of the library that the job has not imported
+    pass
 """
 _SET_ZONE = """
 import os, tempfile
@@ -93,6 +104,15 @@ _SETTINGS: list[_Setting] = [
         },
         "it.rcParams.update(value)",
     ),
+    ("csv", lambda it: it.field_size_limit(), "it.field_size_limit(value)"),
+    (
+        "csv",
+        lambda it: {
+            name: {key: getattr(it.get_dialect(name), key) for key in _OF_DIALECTS.split()}
+            for name in it.list_dialects()
+        },
+        "for name in value: it.register_dialect(name, **value[name])",
+    ),
     ("logging", _of_logging, _SET_LOGGING),
     ("mpmath", lambda it: it.mp.prec, "it.mp.prec = value"),
 ]
@@ -112,6 +132,30 @@ def library_settings(settings: list[_Setting] = _SETTINGS) -> list[tuple[str, st
         for module, read, statement in settings
         if module in sys.modules
     ]
+
+
+def assigned_settings(own: Container[str]) -> list[tuple[str, str, bytes]]:
+    """The plain values that the script assigns in a library, as in `Image.MAX_IMAGE_PIXELS = None`."""
+    script, found = vars(sys.modules["__main__"]), []
+    for name, *path in _assigned_in(script.get("__file__") or ""):
+        module = script.get(name)
+        if isinstance(module, ModuleType) and module.__name__ not in own and module.__name__ not in _LOCAL:
+            with suppress(AttributeError):
+                value: object = reduce(getattr, path, module)
+                if type(value) in (type(None), bool, int, float, str) and not os.path.isabs(str(value)):
+                    statement = _ASSIGN.format(".".join(path))
+                    found.append((module.__name__, statement, pickle.dumps(value)))
+    return found
+
+
+@cache
+def _assigned_in(file: str) -> list[list[str]]:
+    with suppress(OSError, SyntaxError, ValueError):
+        nodes = ast.walk(ast.parse(Path(file).read_bytes()))
+        stores = (x for x in nodes if isinstance(x, ast.Attribute) and isinstance(x.ctx, ast.Store))
+        paths = (ast.unparse(each).split(".") for each in stores)
+        return [each for each in paths if all(map(str.isidentifier, each))]
+    return []
 
 
 generator_settings = partial(library_settings, _GENERATORS)

@@ -6,9 +6,8 @@ import ast
 import os
 import pkgutil
 import sys
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from contextlib import contextmanager, suppress
-from functools import wraps
 from importlib import import_module
 from importlib.abc import Loader
 from importlib.machinery import (
@@ -16,23 +15,26 @@ from importlib.machinery import (
     ExtensionFileLoader,
     FileFinder,
     ModuleSpec,
+    PathFinder,
     SourceFileLoader,
 )
-from itertools import islice
-from pathlib import Path, PurePath
-from traceback import walk_stack
+from importlib.util import spec_from_file_location
+from itertools import takewhile
+from pathlib import Path
 from types import ModuleType
-from typing import Any
 
 from ...sent_files import SentFiles
 from .generators import SeededGenerators
-from .lacking import Lacking, fatal_uses, is_stand_in, stand_in
+from .lacking import Lacking, stand_in
+from .looks import Looks
 from .parcel import Imports
+from .setting_up import sets_a_library_up
 from .unpickling import loads
 
-_NOT_HERE = "The job has no {}. Put it in `inputs`, and name it by a relative path."
-_LOOKS = {"open", "os.listdir", "os.scandir", "sqlite3.connect"}
-_SEARCHES = {"glob.glob", "os.walk", "pathlib.Path.glob", "pathlib.Path.rglob"}
+_MAY_SET_UP = (
+    "{}, line {} fails in the job, and may set a library up. "
+    "Put what it reads in `inputs`, and name that by a relative path."
+)
 
 
 class _Folder:
@@ -54,55 +56,25 @@ class _Folder:
 
 class Importer(Loader):
     def __init__(self, imports: Imports, generators: SeededGenerators) -> None:
-        self._sources, self._imported, self._small_values, self._home, self._beside = imports
+        self._sources, self._imported, self._small_values, self._home, _ = imports
         self._generators, self._files = generators, SentFiles(os.getcwd())
         self._borrowed: dict[tuple[str, str], bytes | None] = {}  # the small values that an import wanted
+        self._first = ""  # on the path as the calls find it
+        self._stamps: dict[str, tuple[str, object]] = {}  # of each module's place in the job's folder
+        self._namesakes: set[str] = set()  # that a call has imported in place of the caller's
+        self.looks = Looks(imports)
         sys.meta_path.insert(0, self)
-        sys.addaudithook(self._on_event)
-        self._is_watching = False
 
-    def watch(self, beside: dict[str, list[str] | None]) -> None:
-        """From now on a look at a file beside a module fails the call, which might go on without it.
-
-        What an import made of one has been compared with the caller's.
-        """
-
-        def watched(real: Callable[..., Any]) -> Callable[..., Any]:
-            @wraps(real)
-            def look(path: Any, *more: Any, **options: Any) -> Any:
-                self._require_not_at_home(path)
-                return real(path, *more, **options)
-
-            for functions in (
-                os.supports_fd,
-                os.supports_dir_fd,
-                os.supports_follow_symlinks,
-                os.supports_effective_ids,
-            ):
-                functions.update([look] * (real in functions))
-            return look
-
-        self._beside = {folder: names for folder, names in beside.items() if not _exists(folder)}
-        if self._beside and not self._is_watching:
-            vars(os).update({name: watched(getattr(os, name)) for name in ("stat", "lstat", "access")})
-            self._is_watching = True
+    def begin_calls(self, beside: dict[str, list[str] | None]) -> None:
+        self.looks.watch(beside)
+        self._first, home = sys.path[0], os.path.join(self._home, "")
+        for name, (file, *_) in self._sources.items():
+            if file and file.startswith(home):
+                self._stamps[name] = (path := os.path.abspath(file.removeprefix(home))), _stamp(path)
 
     def get_data(self, path: str) -> bytes:
         """Without this, `pkgutil.get_data` would give None."""
         return Path(path).read_bytes()
-
-    def _require_not_at_home(self, given: object) -> None:
-        if not isinstance(given, str | PurePath) or not str(given).startswith(tuple(self._beside)):
-            return
-        path = PurePath(os.path.normpath(given))
-        if "__pycache__" in path.parts or str(path) in sys.path:  # code has come in another way
-            return
-        if folder := next((each for each in path.parents if str(each) in self._beside), None):
-            names = self._beside[str(folder)]
-            is_at_home = path.suffix != ".py" if names is None else path.parts[len(folder.parts)] in names
-            if is_at_home and str(path) not in self._beside and not _exists(path) and not _is_harmless():
-                fatal_uses.append(_NOT_HERE.format(path))
-                raise Lacking(fatal_uses[-1])
 
     def import_all(self) -> None:
         for name in self._imported:
@@ -113,20 +85,26 @@ class Importer(Loader):
         is_same = (other.sources, other.imported, other.home) == (self._sources, self._imported, self._home)
         return is_same and all(other.small_values.get(key) == each for key, each in self._borrowed.items())
 
-    def _on_event(self, event: str, arguments: tuple[Any, ...]) -> None:
-        """A search of a folder that only the caller has would find nothing, and raise nothing."""
-        if event in _LOOKS and self._is_watching:
-            self._require_not_at_home(arguments[0])
-        if event in _SEARCHES and isinstance(arguments[0], str | PurePath):
-            path, home = PurePath(arguments[0]), PurePath(self._home)
-            top = PurePath(*path.parts[: len(home.parts) + 1])  # which may be there as `software`
-            is_here = os.access(home, os.W_OK) or (top != home and os.path.exists(top))
-            if path.is_relative_to(home) and home.name and not is_here:
-                raise Lacking(_NOT_HERE.format(path))
+    def _in_its_place(self, name: str) -> ModuleSpec | None:
+        """A namesake in a folder that the call has put first, or a text that it has written."""
+        added = takewhile(lambda each: each != self._first, sys.path)
+        for folder in added if self._first and "." not in name else ():
+            at_home = os.path.normpath(os.path.join(self._home, folder, name))
+            if self._sources[name].file in (places := (f"{at_home}.py", f"{at_home}/__init__.py")):
+                break
+            if (found := PathFinder.find_spec(name, [folder])) and found.origin:
+                self._namesakes.add(name)
+                return found
+            for place in places:
+                self.looks.note(place)
+        path, stamp = self._stamps.get(name, ("", None))
+        return spec_from_file_location(name, path) if _stamp(path) not in (None, stamp) else None
 
     def find_spec(self, name: str, path: object = None, target: object = None) -> ModuleSpec | None:
-        if name not in self._sources:
+        if name not in self._sources or ("." in name and name.partition(".")[0] in self._namesakes):
             return None
+        if other := self._in_its_place(name):
+            return other
         spec = ModuleSpec(name, self, origin=self._sources[name].file)
         spec.has_location = bool(spec.origin)
         if self._sources[name].is_package:  # its compiled parts may be among the job's inputs
@@ -168,8 +146,8 @@ class Importer(Loader):
             for alias in statement.names:
                 self._run(ast.copy_location(ast.Import([alias]), statement), module, flags)
             return None
-        acted_on = scope.get(_subject_of(statement))
-        if self._is_a_librarys(acted_on) and not isinstance(error, Lacking):  # no state brings what it sets
+        if not isinstance(error, Lacking) and sets_a_library_up(statement, module.__name__, self._sources):
+            error.add_note(_MAY_SET_UP.format(file, statement.lineno))
             raise error
         for name in _bound_by(statement) - scope.keys():
             scope[name] = stand_in(f"{file}, line {statement.lineno} fails in the job: {error!r}")
@@ -179,40 +157,11 @@ class Importer(Loader):
                     scope[name] = loads(small)
         return None
 
-    def _is_a_librarys(self, value: object) -> bool:
-        if is_stand_in(value):
-            return False
-        module = value.__name__ if isinstance(value, ModuleType) else str(getattr(value, "__module__", ""))
-        if isinstance(value, type) or module in (*self._sources, "logging") or module not in sys.modules:
-            return False  # a log's file changes no answer
-        if isinstance(value, ModuleType):
-            return True
-        return any(
-            value is each
-            for name in (module, module.partition(".")[0])
-            for each in vars(sys.modules[name]).values()
-        )
 
-
-def _exists(path: str | PurePath, access: Callable[..., bool] = os.access) -> bool:
-    return access(path, os.F_OK)
-
-
-def _is_harmless() -> bool:
-    """Whether the look is for the lines of a traceback or a warning, or only to spell a path out."""
-    frames = (frame for frame, _ in islice(walk_stack(sys._getframe()), 8))
-    places = ((each.f_globals.get("__name__", ""), each.f_code.co_name) for each in frames)
-    return any(
-        module in ("linecache", "inspect") or name in ("resolve", "realpath") for module, name in places
-    )
-
-
-def _subject_of(statement: ast.stmt) -> str:
-    """The `a` of `a.b(...)` or `a.b().c = ...`."""
-    node: ast.AST = statement.targets[0] if isinstance(statement, ast.Assign) else statement
-    while isinstance(node, ast.Expr | ast.Attribute | ast.Subscript | ast.Call):
-        node = node.func if isinstance(node, ast.Call) else node.value
-    return node.id if isinstance(node, ast.Name) and isinstance(node.ctx, ast.Load) else ""
+def _stamp(path: str) -> object:
+    with suppress(OSError):
+        return (status := os.stat(path)).st_mtime_ns, status.st_size
+    return None
 
 
 def _bound_by(node: ast.AST) -> set[str]:

@@ -7,6 +7,8 @@ from typing import Any
 _USES = """call getitem setitem delitem iter len bool contains eq lt gt le ge str repr format int float index
 fspath enter add radd sub rsub mul rmul truediv rtruediv or ror reduce_ex mro_entries instancecheck next"""
 
+NOT_HERE = "The job has no {}. Put it in `inputs`, and name it by a relative path."
+
 fatal_uses: list[str] = []  # why the call must fail, even if it has caught the error
 _is_optional = False  # whether what is being unpickled is something that the call may never use
 

@@ -45,3 +45,4 @@ class Outcome(NamedTuple):
     traceback: str
     seconds: float
     drawn: dict[bytes, str]  # the modules whose seeded generators the call drew from, by their first states
+    sought: list[str]  # the caller's paths that it looked for in vain

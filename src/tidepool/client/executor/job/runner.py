@@ -57,7 +57,7 @@ class _Process:
         self._function, settings, self._initializer, of_arguments = pickles.load()
         vars(main).update(of_arguments | pickles.load())
         apply_settings(settings)
-        self.importer.watch(parcel.imports.beside)
+        self.importer.begin_calls(parcel.imports.beside)
         generators.of_libraries(self._own)  # once, and not in each fork
         is_pure = not self._initializer and purity.is_pure(self._function)
         self._is_pure = is_pure and purity.has_only_pythons_codecs()
@@ -89,7 +89,7 @@ def run(sent: list[tuple[bytes, bytes, int]]) -> list[Outcome]:
         if len(parcels) == 1:
             process.set_up(first)
     except BaseException as error:
-        return [Outcome(*_failure(error, []), 0, {})] * (len(calls) if len(parcels) == 1 else 1)
+        return [Outcome(*_failure(error, []), 0, {}, [])] * (len(calls) if len(parcels) == 1 else 1)
     served = {key for key, each in parcels.items() if process.importer.serves(each.imports)}
     calls = list(takewhile(lambda call: call.parcel in served, calls))
     if len(calls) == 1 or not isolation.begin():
@@ -101,9 +101,9 @@ def run(sent: list[tuple[bytes, bytes, int]]) -> list[Outcome]:
         began = time.monotonic()
         is_harmless = process.is_harmless(call)
         make = partial(_make, process, index, call, may_draw=not is_harmless)
-        pickled, text, _, drawn = make() if is_harmless else isolation.run(make)
+        pickled, text, _, drawn, sought = make() if is_harmless else isolation.run(make)
         is_clean = is_harmless or isolation.undo()
-        outcomes.append(Outcome(pickled, text, time.monotonic() - began, drawn))
+        outcomes.append(Outcome(pickled, text, time.monotonic() - began, drawn, sought))
         if not is_clean:
             break
     return outcomes
@@ -126,7 +126,7 @@ def apply_settings(settings: list[tuple[str, str, bytes]]) -> None:
 
 def _make(
     process: _Process, index: int, call: _Call, may_draw: bool = True
-) -> tuple[bytes, str, float, dict[bytes, str]]:
+) -> tuple[bytes, str, float, dict[bytes, str], list[str]]:
     os.environ[_CALL] = str(index)
     began, callers = time.monotonic(), list[type]()
     try:
@@ -138,7 +138,13 @@ def _make(
         pickled, text = _pickled(result, callers), ""
     except BaseException as error:
         pickled, text = _failure(error, callers)
-    return pickled, text, time.monotonic() - began, process.seeded.drawn()
+    return (
+        pickled,
+        text,
+        time.monotonic() - began,
+        process.seeded.drawn(),
+        process.importer.looks.take_sought(),
+    )
 
 
 def _failure(error: BaseException, callers: list[type]) -> tuple[bytes, str]:

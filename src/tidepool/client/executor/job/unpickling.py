@@ -82,6 +82,13 @@ def adopt(instance: object, attributes: dict[str, object]) -> None:
         object.__setattr__(instance, "__dict__", attributes)
 
 
+def part_of(whole: Any, offset: int, shape: Any, dtype: Any, strides: Any) -> object:
+    if not dtype.hasobject:
+        return type(whole)(shape, dtype, whole, offset, strides)
+    rest = whole.ravel("K")[offset // whole.itemsize :]
+    return import_module("numpy.lib.stride_tricks").as_strided(rest, shape, strides)
+
+
 def finish_array(array: Any, state: tuple[object, dict[str, object]]) -> None:
     array.__setstate__(state[0])
     vars(array).update(state[1])
