@@ -2,7 +2,7 @@
 
 Real, on four cores of an AMD EPYC VM whose load was 30 to 95, so single runs differ by a factor of two. Steps were timed in one process that drove a sandbox and a tracker, mostly as `nobody`.
 The second pass, from [*Step by step*](#step-by-step) on, has later figures and overtakes some of what comes before it.
-Nothing here needs root or is quicker with it. "Bench" is `drills.bench.real_programs`, as root.
+The marks that spared unwritten pages [have since gone](bugs/9802-a-watched-mapping-joins-no-new-one.md#the-watch-is-gone). Nothing here needs root or is quicker with it. "Bench" is `drills.bench.real_programs`, as root.
 
 | Seconds | Before | After | Roofline | Target |
 |---|--:|--:|--:|--:|
@@ -123,7 +123,7 @@ That alone is the gain in the row *Reading the pages*. A save of the plain shape
 | Clear a mapping's marks when it is registered | Before Linux 6.13, as we read its history, `mremap` leaves marks that no write takes off. We had no such kernel to try. |
 | A capture believes marks only back to the last one that was sealed | Pages that workers share are marked at every dump, sealed or not. |
 
-`tests/snapshot/test_unwritten_pages.py` changes memory in fourteen ways, and compares each capture's root with that of one which reads everything. With the last rule removed it still passed, until it was given a write, a fork and a dump with no capture, in that order.
+`tests/snapshot/test_later_captures.py` changes memory in fourteen ways, and compares each capture's root with that of one which reads everything. With the last rule removed it still passed, until it was given a write, a fork and a dump with no capture, in that order.
 
 A second reader tried over 30 ways, among them `O_DIRECT`, AIO, `vmsplice`, futexes, `rseq`, other processes' writes, `brk`, `MREMAP_DONTUNMAP` and `exec`, in a program that checks its own pages.
 It was right through 48 kills and reboots on a pool, and 507 captures had the root of one that reads everything, among others that were skipped, given up or declined. That found [9801](bugs/9801-a-job-can-set-the-marks.md) and [9802](bugs/9802-a-watched-mapping-joins-no-new-one.md). Swap, KSM, a reused pid and other kernels were not tried.

@@ -9,4 +9,4 @@ The next capture then kept the old page, and so did later ones. A job's `UFFDIO_
 **Fix.** Both calls fail as on an older kernel, from the job's start. The engine's `userfaultfd` passes by its sixth argument.
 Refusing only the requests that set marks would have left the `EBUSY`, and a job with a `userfaultfd` was never saved anyway.
 
-**Test.** `test_a_job_cannot_put_a_mark_back` in `tests/snapshot/test_unwritten_pages.py`.
+**Since then** [the marks have gone](9802-a-watched-mapping-joins-no-new-one.md#the-watch-is-gone). Both calls still fail, as a test in `tests/snapshot/test_later_captures.py` shows.

@@ -1,14 +1,9 @@
-"""What forked workers share is compared once, and again only where something may have changed it."""
+"""What forked workers share is saved once, and still comes back as each had it."""
 
 import asyncio
-import os
-import time
-
-import pytest
 
 from tests.snapshot.test_memory import TOOLS
 from tidepool.drivers.sandbox.guards import counting, usage
-from tidepool.drivers.snapshot.memory import collector, sharing, writes
 from tidepool.host.inspection.processes import Meter
 from tidepool.model.job import Cause, ResourceUse
 
@@ -50,32 +45,17 @@ time.sleep(1000)
 """
 
 
-@pytest.mark.parametrize("can_watch", [True, False])
-async def test_every_way_of_changing_shared_pages_is_seen(start, monkeypatch, can_watch):
-    compared, lenders = [], sharing._lenders
-
-    def counted(memories, all_places):
-        compared[-1] += sum(map(sharing.size_of, all_places))
-        return lenders(memories, all_places)
-
-    monkeypatch.setattr(sharing, "_lenders", counted)
-    if not can_watch:
-        monkeypatch.setattr(writes, "_HANDSHAKE", bytes(24))
-    elif tuple(map(int, os.uname().release.split(".")[:2])) < (6, 7):
-        pytest.skip("this kernel cannot track writes")
+async def test_every_way_of_changing_shared_pages_is_seen(start):
     job = await start(python=PROGRAM)
     for is_last in (False, True):
         assert await job.at_move()
         for _ in range(2):
-            compared.append(0)
             saved = await job.save()
         if is_last:
             await job.restore(saved)
         job.go_on()
     assert await job.until(lambda: job.stdout.endswith("\n"))
     assert job.stdout == "y" * 10 + " True\n"
-    assert compared[0] > 9 * 2048
-    assert (max(compared[1], compared[3]) < compared[0] / 3) == can_watch, compared
 
 
 async def test_their_memory_is_counted_seldom_until_they_copy_it(start, monkeypatch):
@@ -98,37 +78,3 @@ time.sleep(1000)
     assert len(counts) <= before + 1
     job.go_on()
     assert (await asyncio.wait_for(job.finish(), 60)).outcome.cause is Cause.MEMORY_LIMIT
-
-
-@pytest.mark.parametrize("meanwhile", ["before", "after"])
-async def test_a_long_comparison_is_made_while_the_job_runs(start, monkeypatch, meanwhile):
-    """The job changes its pages in every way before that comparison has read them, or just after."""
-    compared, lenders = [], sharing._lenders
-
-    def let_it_change():
-        job.go_on()
-        deadline = time.monotonic() + 60
-        while not (job.work / "waiting").exists():
-            assert time.monotonic() < deadline
-            time.sleep(0.01)
-
-    def counted(memories, all_places):
-        compared.append(sum(map(sharing.size_of, all_places)))
-        if len(compared) == 1 and meanwhile == "before":
-            let_it_change()
-        found = lenders(memories, all_places)
-        if len(compared) == 1 and meanwhile == "after":
-            let_it_change()
-        return found
-
-    if tuple(map(int, os.uname().release.split(".")[:2])) < (6, 7):
-        pytest.skip("this kernel cannot track writes")
-    monkeypatch.setattr(sharing, "_lenders", counted)
-    monkeypatch.setattr(collector, "MOST_COMPARED_PAGES", 2048)
-    job = await start(python=PROGRAM)
-    assert await job.at_move()
-    await job.restore(await job.save())
-    job.go_on()
-    assert await job.until(lambda: job.stdout.endswith("\n"))
-    assert job.stdout == "y" * 10 + " True\n"
-    assert len(compared) == 2

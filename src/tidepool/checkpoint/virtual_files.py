@@ -31,16 +31,6 @@ _GAP_BYTES = 16 * 2**20  # runs that are closer than this are read together
 
 
 @dataclass(frozen=True)
-class Writes:
-    """What the kernel has seen of the writes to a virtual file, from one snapshot's moment to the next."""
-
-    since: int
-    now: int
-    pages: Array  # all of the extract's but those that it also had then, with the same content for certain
-    watch: Callable[[Spans], None]  # is told, in the pause, of pages that are unlikely to be written
-
-
-@dataclass(frozen=True)
 class Extract:
     """A virtual file, as part of an open one. The capture may move its position, and does not close it."""
 
@@ -50,7 +40,6 @@ class Extract:
     pages: Array | None = None  # the numbers of the only pages to read, in order. The rest count as zeros.
     process: int = 0  # if the file is its memory, which is then read more cheaply
     shared: Array | None = None  # those of `pages` that another process may have too
-    writes: Writes | None = None
 
     def status_on_disk(self) -> os.stat_result | None:
         """Unless it is memory."""

@@ -141,7 +141,6 @@ class Frozen(OutputPositions):
     reads: str = ""  # if known. Between two snapshots that have the same, the job read from no disk.
     essentials: Mapping[str, Pieces] = field(default_factory=dict)  # copies of what a restore itself reads
     limits: ProcessLimits | None = None  # that a restore needs
-    ran_seconds: float = 0.0  # for which the job was let go again, between two tries
 
 
 class Declined(Exception):

@@ -65,7 +65,6 @@ class Files:
     file: int = -1  # in place of names: one that is open, from `start` on
     start: int = 0
     process: int = 0  # whose memory that is
-    unwritten: Array | None = None  # a flag for each of all the rows that are read together
     fetch: Callable[[slice], Array] | None = None  # or this, which gives the pages of some of the blocks
 
 
@@ -171,9 +170,6 @@ class Readers:
         blocks = whole.take(span)
         task = native.Task(files.names, files.file, count=len(blocks.rows), start=files.start)
         task.process, task.block_names = files.process, address(blocks.names)
-        if files.unwritten is not None and self._formers:
-            task.unwritten, formers = address(files.unwritten[span]), blocks.rows["former"]
-            blocks.rows["anchor"][formers >= 0] = self._formers.anchors[formers[formers >= 0]]
         if files.fetch:
             given = files.fetch(span)
             task.given = address(given)

@@ -18,17 +18,14 @@ from tidepool.checkpoint.capture.scan import data_blocks, require_few
 from tidepool.checkpoint.restore.pinned import PinnedFiles
 from tidepool.checkpoint.tables.arrays import BLOCK, BLOCK_PAGES, Array, np, to_masks
 from tidepool.checkpoint.tables.entries import MAX_FILE_BYTES, Entry, Kind
-from tidepool.checkpoint.tables.spans import flagged
 from tidepool.checkpoint.virtual_files import FOLDERS, Extract
 
 _FILE_BLOCKS = MAX_FILE_BYTES // BLOCK
 
 
 class VirtualFileScan:
-    def __init__(self, readers: Readers, formers: Formers | None, moment: int) -> None:
-        """`moment` is that of the formers, or 0 if unknown. See `Writes`."""
-        self._readers, self._formers, self._since = readers, formers, moment
-        self.moment = 0  # of this capture
+    def __init__(self, readers: Readers, formers: Formers | None) -> None:
+        self._readers, self._formers = readers, formers
         self.probe: Callable[[], Probe] | None = None  # to be made after the pause
         self._folders: dict[bytes, list[tuple[Entry, Blocks]]] = {}
         self._tasks: list[Future[None]] = []
@@ -51,24 +48,9 @@ class VirtualFileScan:
             self._add(name, each.size, blocks.take(slice(*span)))
             self._stamps.append(stamp_of(status) if (status := each.status_on_disk()) else (0, 0))
         sources = [Files(file=each.descriptor, start=each.start, process=each.process) for each in files]
-        watched = [
-            (at, each.writes, slice(*edges[at : at + 2])) for at, each in enumerate(files) if each.writes
-        ]
-        rows, unwritten = blocks.rows, np.zeros(len(blocks.rows), bool)
-        for at, writes, its in watched:
-            if writes.since == self._since != 0 and listed[at][1] >= 0:
-                sources[at].unwritten, unwritten[its] = unwritten, True
-                unwritten[its][np.searchsorted(rows["position"][its], writes.pages // BLOCK_PAGES)] = False
         self._tasks += self._readers.read_each(blocks, sources, edges)
         self._wait()
-        # At first any block may be one that never changes. To be wrong costs one fault for each page.
-        is_quiet = ~unwritten & ((rows["changed"] == 0) | (self._formers is None))
-        for _, writes, its in watched:
-            firsts, stops = flagged(is_quiet[its]).T
-            positions = rows["position"][its].astype(np.int64)
-            writes.watch(np.stack([positions[firsts], positions[stops - 1] + 1], axis=1) * BLOCK_PAGES)
-        self.probe = partial(Probe, files, edges, rows, self._readers.prints)
-        self.moment = watched[0][1].now if watched else 0
+        self.probe = partial(Probe, files, edges, blocks.rows, self._readers.prints)
 
     def run_over_copy(self, pinned: PinnedFiles) -> None:
         """It reads, and so verifies, every page."""

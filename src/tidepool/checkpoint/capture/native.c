@@ -340,7 +340,6 @@ typedef struct {
     const char *given;  /* if not null, the next of the rows' pages that are not skipped, end to end */
     Name *block_names;
     void *packer;
-    const uint8_t *unwritten; /* if not null, for each row, whether the pages to be read are as in its former */
 } Task;
 
 /* Pages and blocks that wait to be hashed, since the vectors are only full with several at once. */
@@ -551,23 +550,6 @@ static int read_block(Task *task, int file, const Row *row, char *buffer, size_t
     return error;
 }
 
-/* Takes over the fingerprints of a row that nothing has written, unless it has lost a page or must be held.
- * The last row is always read, for `read_block`'s sake. */
-static int carry_over(const Pass *pass, Task *task) {
-    Row *row = task->rows + task->done;
-    if (!task->unwritten || !task->unwritten[task->done] || task->done + 1 == task->count) return 0;
-    if (pass->hold != HOLD_CHANGED || (row->former >= 0 && pass->dirty && pass->dirty[row->former])) return 0;
-    Span former = row->former < 0 ? (Span){0} : pass->former_spans[row->former];
-    const Print *prints = pass->formers + former.first;
-    unsigned present = 0;
-    for (size_t page = 0; page < former.count; page++) present |= !!(prints[page].half[0] | prints[page].half[1]) << page;
-    if (present & row->skipped || former.count > row->prints.count) return 0;
-    memcpy(task->prints + row->prints.first, prints, former.count * sizeof *prints); /* the rest are zeros */
-    memset(task->slots[task->done], 0, sizeof *task->slots);
-    row->present = present, row->changed = 0, row->parts = present && pass->kept ? pass->kept->formers[row->former] : 0;
-    return 1;
-}
-
 /* Goes on from row `done`. Returns 0, or the errno of the row at which it stopped. */
 int scan(const Pass *pass, Task *task) {
     char buffer[BLOCK] __attribute__((aligned(64)));
@@ -576,7 +558,6 @@ int scan(const Pass *pass, Task *task) {
     waiting.page_count = waiting.row_count = 0;
     int own = -1, error = 0;
     for (uint32_t opened = 0; task->done < task->count; task->done++) {
-        if (carry_over(pass, task)) continue;
         const Row *row = task->rows + task->done;
         uint64_t at = (uint64_t)row->position * BLOCK, size = row->size - at < BLOCK ? row->size - at : BLOCK;
         if (size == BLOCK && is_resident(task, &resident, row->position)) {

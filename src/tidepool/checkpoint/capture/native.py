@@ -71,7 +71,7 @@ class Task(Structure):
         *(("mapped", c_void_p), ("mapped_blocks", c_uint64), ("process", c_int64)),
         *(("rows", c_void_p), ("prints", c_void_p), ("slots", c_void_p)),
         *(("count", c_uint64), ("done", c_uint64), ("start", c_uint64), ("given", c_void_p)),
-        *(("block_names", c_void_p), ("packer", c_void_p), ("unwritten", c_void_p)),
+        *(("block_names", c_void_p), ("packer", c_void_p)),
     )
 
 

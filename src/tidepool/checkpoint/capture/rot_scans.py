@@ -46,7 +46,7 @@ def learn_content(rot: RotWatch, folders: Iterable[Path], virtual: Iterable[Path
                     stack.callback(os.close, file := os.open(path, os.O_RDONLY))
                     extracts[f"memory/{number}"] = Extract(file, os.fstat(file).st_size)
         if extracts:
-            (scan := VirtualFileScan(stack.enter_context(_readers(Path())), None, 0)).run(extracts)
+            (scan := VirtualFileScan(stack.enter_context(_readers(Path())), None)).run(extracts)
             rot.add(*_with_words(*scan.stamps(), Blocks.join(scan.parts())))
 
 

@@ -76,7 +76,6 @@ class _Latest:
     holding: ref[Holding]  # it goes when the snapshot does, once that is saved or a peer's draft
     kept: Holding | None  # unless it is kept whole, for XOR
     since: int  # the holding has every page that has changed since the checkpoint of this number
-    moment: int  # of its virtual files, if their writes are watched
 
 
 class Tracker:
@@ -178,12 +177,9 @@ class Tracker:
         holding: Holding,
         is_kept: bool,
         since: int = 0,
-        moment: int = 0,
     ) -> None:
         kept = holding if is_kept else None
-        self.latest = _Latest(
-            imprint, Formers(imprint.manifest), ancestors, ref(holding), kept, since, moment
-        )
+        self.latest = _Latest(imprint, Formers(imprint.manifest), ancestors, ref(holding), kept, since)
 
     def is_crowded(self, memory: int) -> bool:
         """Whether the next capture will fit only if the last is given up, and it then holds everything."""
@@ -276,9 +272,7 @@ class Capture(ExitStack):
             tracker.putting_off_barred -= 1
             idle = self._idle if tracker.putting_off_barred < 0 else None
             self._scan = Scan(self._readers, latest.formers if latest else None, tracker.mappings, idle)
-            self._virtual_files = VirtualFileScan(
-                self._readers, latest.formers if latest else None, latest.moment if latest else 0
-            )
+            self._virtual_files = VirtualFileScan(self._readers, latest.formers if latest else None)
             self._scan.run(tracker.directory)
 
     @property
@@ -349,7 +343,7 @@ class Capture(ExitStack):
                 step_size = snapshot.delta_size(base) or size
                 delta_size = min(step_size + int(max(changed - stepped, 0) * tracker.outlook.packing), size)
             self._watch.check()
-            tracker.advance(imprint, ancestors, holding, is_kept, since, self._virtual_files.moment)
+            tracker.advance(imprint, ancestors, holding, is_kept, since)
             if self._early and self._early.share_used_by(holding) < _WORTH_A_HEAD_START:
                 tracker.head_starts_barred = _CAPTURES_WITHOUT
             tracker.snapshots.add(snapshot)

@@ -116,13 +116,7 @@ class SnapshotSandbox(Life[SnapshotRun]):
     async def _dump(self) -> Frozen | None:
         if not (self._init() and (channels := self._channels)):
             return None
-        (kind, text), ran = await self._hold(may_put_off=True), 0.0
-        if kind == "put off":
-            await self._let_go()
-            began, self._pause_began = time.monotonic(), -inf
-            await asyncio.to_thread(self._memory.compare)
-            ran = time.monotonic() - began
-            kind, text = await self._hold()
+        kind, text = await self._hold()
         if kind == "failed" and text.startswith(_WAS_ENDING):
             kind, text = await self._hold()
         output = await asyncio.to_thread(channels.drain)
@@ -139,11 +133,9 @@ class SnapshotSandbox(Life[SnapshotRun]):
         open_files, stack, text = f"{text} ".split(" ", 2)
         limits, text = ProcessLimits(int(open_files), int(stack)), text.strip()
         reads, essentials, self._essentials = text and f"{text} {machine.pid_era()}", self._essentials, {}
-        return Frozen(
-            output.stdout, output.stderr, self._platform, virtual_files, reads, essentials, limits, ran
-        )
+        return Frozen(output.stdout, output.stderr, self._platform, virtual_files, reads, essentials, limits)
 
-    async def _hold(self, may_put_off: bool = False) -> tuple[str, str]:
+    async def _hold(self) -> tuple[str, str]:
         try:
             await asyncio.to_thread(self._begin_image)
         except OSError as error:
@@ -165,8 +157,7 @@ class SnapshotSandbox(Life[SnapshotRun]):
                 if path := await asyncio.to_thread(orphaned_locks.doubtful_file, self._image):
                     return "declined", f"The job's mapping of {path} may hold a lock whose taker has ended."
                 await asyncio.to_thread(self._host_files.gather, self._image, init)
-                if not await asyncio.to_thread(self._memory.gather, init, may_put_off):
-                    return "put off", ""
+                await asyncio.to_thread(self._memory.gather, init)
                 self._essentials = await asyncio.to_thread(self._copy_essentials)
             except (OSError, ValueError) as error:
                 return "failed", str(error)

@@ -5,7 +5,7 @@
 #include <stdint.h>
 
 enum { PAGES_PROCESS, PAGES_COMMON, PAGES_SHARED, PAGES_SEGMENT, PAGES_DELETED, PAGES_FORK };
-enum { PAGES_PROBED_AT_ONCE = 1 << 16, PAGES_USER_MODE_ONLY = 1 };
+enum { PAGES_PROBED_AT_ONCE = 1 << 16 };
 
 struct pstree_item;
 struct pages_probe { unsigned long start, length; unsigned char resident[PAGES_PROBED_AT_ONCE]; };

@@ -10,12 +10,11 @@
 #define PAGES_SOCKET "pages.socket"
 #define PAGES_HUGE (2UL << 20)
 #define PAGES_LOCKED_IN_REHEARSAL (1UL << 20) /* a lock brings every page into being */
-#define PAGES_WATCHED_KB 2048 /* a process that shares less has it compared at every snapshot */
-#define PAGES_WATCHED_OWN_KB 32768 /* and one that has less of its own is read whole */
+#define PAGES_SHARING_KB 2048
 #define PAGES_FEW_MAPPINGS 1000
 #define PAGES_LONGEST_SHARED (256UL << 30) /* every page of a shared mapping is asked about */
 
-enum { MAPPING_OF_FILE = 1, MAPPING_WHOLE = 2, MAPPING_PLAIN = 4, MAPPING_HERITABLE = 8, MAPPING_SMALL = 16 };
+enum { MAPPING_OF_FILE = 1, MAPPING_WHOLE = 2, MAPPING_PLAIN = 4, MAPPING_HERITABLE = 8, MAPPING_SHARING = 16 };
 enum { STEP_END, STEP_DATA, STEP_ZERO, STEP_DROP, STEP_OPEN };
 
 struct pages_request { uint64_t kind, id, device, pid, size; };
@@ -46,7 +45,7 @@ static int pages_fail(const char *what)
 static int pages_ask(struct pages_request request, const void *rest, const int *files, int count)
 {
 	struct sockaddr_un address = { .sun_family = AF_UNIX };
-	struct { struct cmsghdr head; int files[4]; } rights = { { CMSG_LEN(count * sizeof(int)), SOL_SOCKET, SCM_RIGHTS } };
+	struct { struct cmsghdr head; int files[3]; } rights = { { CMSG_LEN(count * sizeof(int)), SOL_SOCKET, SCM_RIGHTS } };
 	struct iovec head = { &request, sizeof(request) };
 	struct msghdr message = { .msg_iov = &head, .msg_iovlen = 1 };
 	int line = socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0);
@@ -113,28 +112,13 @@ int pages_give_file(int kind, uint64_t id, uint64_t device, int file)
 	return -failed;
 }
 
-/* Only the process can make a userfaultfd for its memory. With one, the agent learns which pages stay unwritten. */
-static int pages_make_watch(struct parasite_ctl *ctl, int *watch)
+static int pages_give_mappings(int pid, struct pages_source *mappings, int count)
 {
-	int *is_another = compel_parasite_args(ctl, int);
-
-	if (compel_rpc_call(PARASITE_CMD_MAKE_WATCH, ctl))
-		return -1;
-	*watch = recv_fd(compel_rpc_sock(ctl));
-	if (compel_rpc_sync(PARASITE_CMD_MAKE_WATCH, ctl))
-		return close_safe(watch), -1;
-	if (*is_another)
-		close_safe(watch);
-	return 0;
-}
-
-static int pages_give_mappings(int pid, struct pages_source *mappings, int count, int watch)
-{
-	int files[] = { open_proc(pid, "mem"), open_proc(pid, "pagemap"), open_proc(pid, "smaps"), watch };
+	int files[] = { open_proc(pid, "mem"), open_proc(pid, "pagemap"), open_proc(pid, "smaps") };
 	struct pages_request request = { PAGES_PROCESS, pid, 0, pid, count * sizeof(*mappings) };
-	int failed = (files[0] | files[1] | files[2]) < 0 || pages_tell_ahead(request, mappings, files, 3 + (watch >= 0));
+	int failed = (files[0] | files[1] | files[2]) < 0 || pages_tell_ahead(request, mappings, files, 3);
 
-	for (int i = 0; i < 4; i++)
+	for (int i = 0; i < 3; i++)
 		close_safe(files + i);
 	return -failed;
 }
@@ -184,8 +168,7 @@ static int pages_give_process(int pid, struct vm_area_list *vmas, struct parasit
 {
 	cleanup_free struct pages_source *mappings = xmalloc((vmas->nr + 1) * sizeof(*mappings));
 	struct vma_area *vma;
-	int count = 0, watch = -1;
-	unsigned long shared_kb = 0, own_kb = 0;
+	int count = 0;
 
 	if (!mappings)
 		return -1;
@@ -204,20 +187,15 @@ static int pages_give_process(int pid, struct vm_area_list *vmas, struct parasit
 		else if (e->status & VMA_FILE_PRIVATE)
 			flags = MAPPING_OF_FILE;
 		else if ((e->flags & ~MAP_NORESERVE) == (MAP_PRIVATE | MAP_ANONYMOUS))
-			flags = MAPPING_PLAIN | (is_dense(vma) ? MAPPING_WHOLE : 0) | (vma->stays_small ? MAPPING_SMALL : 0);
+			flags = MAPPING_PLAIN | (is_dense(vma) ? MAPPING_WHOLE : 0) | (vma->shared_kb >= PAGES_SHARING_KB ? MAPPING_SHARING : 0);
 		if (flags != MAPPING_WHOLE && !(e->flags & MAP_LOCKED))
 			flags |= MAPPING_HERITABLE;
 		mappings[count] = (struct pages_source){ e->start, e->end, flags, e->flags };
 		if (flags & MAPPING_OF_FILE)
 			mappings[count] = (struct pages_source){ e->start, e->end, flags, vma->vmst->st_ino, vma->vmst->st_dev, (e->start - e->pgoff) | 1 };
-		if (flags & MAPPING_PLAIN)
-			shared_kb += vma->shared_kb;
-		if (flags & MAPPING_SMALL)
-			own_kb += vma->private_kb;
 		count++;
 	}
-	if (((shared_kb >= PAGES_WATCHED_KB || own_kb >= PAGES_WATCHED_OWN_KB) && pages_make_watch(ctl, &watch)) ||
-	    pages_give_mappings(pid, mappings, count, watch))
+	if (pages_give_mappings(pid, mappings, count))
 		return -1;
 	list_for_each_entry(vma, &vmas->h, list) {
 		VmaEntry *e = vma->e;
@@ -262,7 +240,7 @@ int pages_give_detached_segments(void)
 			continue;
 		if ((at = (long)shmat(id, NULL, SHM_RDONLY)) == -1)
 			return pages_fail("attach a segment");
-		if ((!given++ && pages_give_mappings(getpid(), NULL, 0, -1)) ||
+		if ((!given++ && pages_give_mappings(getpid(), NULL, 0)) ||
 		    pages_give_view(request, NULL, at, at + round_up(status.shm_segsz, PAGE_SIZE), 0, false))
 			return -1;
 	}

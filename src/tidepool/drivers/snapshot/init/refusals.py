@@ -23,7 +23,6 @@ from tidepool.drivers.sandbox.init.seccomp import (
     refusal,
     step,
 )
-from tidepool.drivers.snapshot.identity.layout import ENGINE_COOKIE
 from tidepool.drivers.snapshot.init.socket_options import HINTS, KEPT, OTHERS
 
 _MISSING = {
@@ -31,6 +30,7 @@ _MISSING = {
     "add_key": 248,
     "request_key": 249,
     "keyctl": 250,
+    "userfaultfd": 323,
     "pkey_alloc": 330,
     "io_uring_setup": 425,
     "landlock_create_ruleset": 444,
@@ -46,8 +46,7 @@ _MADVISE, _LAST_ADVICE = 28, 25
 _SET_MEMORY_POLICY = (237, 238, 450)  # they do nothing, since the next host has other NUMA nodes
 _GETGROUPS = 115  # it finds none, since the agent's have no numbers here, and the next has others
 _FCNTL, _SETSOCKOPT = 72, 54
-# With either, a job could set the marks by which a capture skips pages. See memory/writes.py.
-_USERFAULTFD, _IOCTL, _PAGEMAP_SCAN = 323, 16, 0xC0606610
+_IOCTL, _PAGEMAP_SCAN = 16, 0xC0606610
 _SOCKET, _MULTIPATH_TCP = 41, 262  # which Go tries first for every listener
 _PRCTL, _SET_TSC, _LAST_OPTION = 157, 26, 58
 _LATER_OPTIONS = {
@@ -83,15 +82,9 @@ def _socket_options() -> bytes:
     return code + ALLOW
 
 
-def _only_for_the_engine() -> bytes:
-    high = step(LOAD, ARGUMENTS + 8 * 5 + 4) + _if(ENGINE_COOKIE >> 32, ALLOW)
-    return step(LOAD, ARGUMENTS + 8 * 5) + _if(ENGINE_COOKIE % 2**32, high) + refusal(errno.ENOSYS)
-
-
 def code() -> bytes:
     rules = {
         _IOCTL: step(LOAD, ARGUMENTS + 8) + _if(_PAGEMAP_SCAN, refusal(errno.ENOTTY)) + ALLOW,
-        _USERFAULTFD: _only_for_the_engine(),
         _MADVISE: _options(2, [], _LAST_ADVICE),
         _FCNTL: _options(1, [fcntl.F_SETLEASE, fcntl.F_NOTIFY], fcntl.F_GET_SEALS),
         _PRCTL: _options(0, [_SET_TSC], _LAST_OPTION, tuple(_LATER_OPTIONS.values())),

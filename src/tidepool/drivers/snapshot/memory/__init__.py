@@ -10,7 +10,6 @@ from tidepool.checkpoint.errors import BadCopy
 from tidepool.checkpoint.virtual_files import Extract, Pieces, VirtualFiles
 from tidepool.drivers.snapshot.memory.collector import Collector
 from tidepool.drivers.snapshot.memory.filler import Filler
-from tidepool.drivers.snapshot.memory.writes import WriteWatch
 from tidepool.model.job import Cause, Outcome
 
 
@@ -19,7 +18,7 @@ class JobMemory:
 
     def __init__(self, image: Path) -> None:
         self.extracts: dict[str, Extract] = {}
-        self._image, self._writes = image, WriteWatch()
+        self._image = image
         self._collector: Collector | None = None
         self._filler: Filler | None = None
         self._closing, self._is_closed = threading.Lock(), False
@@ -29,17 +28,12 @@ class JobMemory:
             if self._is_closed:  # by a kill that overtook this thread. Nobody would stop the collector's.
                 raise OSError("the sandbox has ended")
             self.release()
-            self._collector = Collector(self._image, self._writes)
+            self._collector = Collector(self._image)
 
-    def gather(self, init: int, may_put_off: bool) -> bool:
-        """Sets `extracts` while the job is held, or says that it must `compare` first. See `Collector`."""
+    def gather(self, init: int) -> None:
+        """Sets `extracts`, while the job is held."""
         assert self._collector is not None
-        self.extracts = self._collector.finish(init, may_put_off)
-        return bool(self.extracts)
-
-    def compare(self) -> None:
-        assert self._collector is not None
-        self._collector.compare()
+        self.extracts = self._collector.finish(init)
 
     def essentials(self) -> dict[str, Pieces]:
         """After `gather`: the little that a restore itself reads."""
@@ -69,7 +63,6 @@ class JobMemory:
         with self._closing:
             self._is_closed = True
             self.release()
-            self._writes.close()
 
     def explained(self, outcome: Outcome) -> Outcome:
         """If a restore failed for want of pages, CRIU knows only that the agent hung up."""

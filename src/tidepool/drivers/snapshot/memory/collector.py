@@ -9,10 +9,8 @@ import struct
 import threading
 import time
 from collections import defaultdict
-from collections.abc import Callable
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack
 from dataclasses import replace
-from functools import partial
 from pathlib import Path
 from typing import NamedTuple
 
@@ -31,7 +29,7 @@ from tidepool.checkpoint.tables.spans import (
     size_of,
     union,
 )
-from tidepool.checkpoint.virtual_files import Extract, Pieces, Writes
+from tidepool.checkpoint.virtual_files import Extract, Pieces
 from tidepool.drivers.interface import Declined
 from tidepool.drivers.snapshot.identity.layout import CODE, CODE_SIZE, LOW_CODE
 from tidepool.drivers.snapshot.memory import index
@@ -45,10 +43,8 @@ from tidepool.drivers.snapshot.memory.index import (
 from tidepool.drivers.snapshot.memory.residence import Space
 from tidepool.drivers.snapshot.memory.sharing import LEAST_PAGES, Share, find_shares
 from tidepool.drivers.snapshot.memory.wire import Flag, Kind, Request, Server
-from tidepool.drivers.snapshot.memory.writes import WriteWatch
 
 LONGEST_SECONDS = 240.0  # from a dump's start, so that a snapshot is given up within five minutes
-MOST_COMPARED_PAGES = 2**22  # in a pause, of all processes together. That takes about a second.
 _SIMPLE_PAGES = 2**18  # of addresses
 _VIEW = struct.Struct("2Q")
 
@@ -65,9 +61,7 @@ class _View(NamedTuple):
 class Collector(Server):
     """Make it before the dump, and close it once the job goes on. Everything blocks."""
 
-    def __init__(self, image: Path, writes: WriteWatch) -> None:
-        self._writes = writes
-        self._offered: dict[str, int] = {}  # a userfaultfd for each process that has or shares much
+    def __init__(self, image: Path) -> None:
         self._open, self._turn = ExitStack(), threading.Lock()
         self._is_closed, self._deadline = False, time.monotonic() + LONGEST_SECONDS
         self._spaces: dict[int, tuple[str, Space]] = {}
@@ -76,23 +70,17 @@ class Collector(Server):
         self._views: dict[str, list[_View]] = defaultdict(list)
         self._extracts: dict[str, Extract] = {}
         self._index = index.Index({}, {})
-        self._put_off: Callable[[], dict[str, Share]] | None = None
         super().__init__(image)
 
-    def finish(self, init: int, may_put_off: bool) -> dict[str, Extract]:
-        """Once the dump is complete, and while the job is held. Raises `Declined` or `OSError`.
-
-        It gives nothing if it has put off a long comparison. Then let the job run, `compare`, and dump again.
-        """
+    def finish(self, init: int) -> dict[str, Extract]:
+        """Once the dump is complete, and while the job is held. Raises `Declined` or `OSError`."""
         with self._turn:
             self.stop()
             if self.error or self._is_closed:
                 raise OSError(f"its memory was not handed over ({self.error})")
             spaces = {name: space for name, space in self._spaces.values() if len(space.mappings)}
             added = self._index.processes
-            self._add_processes({name: its for name, its in spaces.items() if name not in added}, may_put_off)
-            if self._put_off:
-                return {}
+            self._add_processes({name: its for name, its in spaces.items() if name not in added})
             self._index.processes, ids = {name: added[name] for name in spaces}, _ids_here(init)
             for pid, (name, _) in self._spaces.items():
                 for path in (file_name(name, each) for each in added[name].windows) if name in added else ():
@@ -105,12 +93,6 @@ class Collector(Server):
             write_all(file, memoryview(content), 0)
             self._extracts[index.NAME] = Extract(file, len(content))
             return self._extracts
-
-    def compare(self) -> None:
-        """Those pages were marked first, so the next snapshot will know of any that has been written."""
-        with self._turn, suppress(OSError):  # a process has ended, or unmapped some
-            if self._put_off and not self._is_closed:
-                self._writes.learn(self._put_off())
 
     def essentials(self) -> dict[str, Pieces]:
         """The index, each vDSO, which CRIU parses, and each copy of the shim, which runs in a restore."""
@@ -140,10 +122,6 @@ class Collector(Server):
         if request.kind is Kind.PROCESS:
             done = next(reversed(self._spaces.values()), None)  # the engine has left that one for good
             table, (memory, pagemap, smaps) = np.frombuffer(request.rest, np.int64).reshape(-1, 6), files
-            for watch in request.files[3:]:
-                if os.readlink(f"/proc/self/fd/{watch}") == "anon_inode:[userfaultfd]":
-                    self._offered[request.name] = os.dup(watch)
-                    self._open.callback(os.close, self._offered[request.name])
             self._sources[request.name] = table[:, 3:]
             self._spaces[request.pid] = (
                 request.name,
@@ -163,12 +141,10 @@ class Collector(Server):
 
     def _add_if_simple(self, name: str, space: Space) -> None:
         """One that is small, and shares next to nothing, need not wait for the others."""
-        if 0 < size_of(space.mappings) <= _SIMPLE_PAGES and name not in self._offered:
-            sole, shared = space.find_pages(no_spans())
+        if 0 < size_of(space.mappings) <= _SIMPLE_PAGES and not _shares_much(space):
+            sole, shared = space.find_pages()
             if size_of(shared) < LEAST_PAGES:
-                self._add_process(
-                    name, space, sole, shared, Share(), np.zeros(len(space.mappings), np.int64), None
-                )
+                self._add_process(name, space, sole, shared, Share(), np.zeros(len(space.mappings), np.int64))
                 self._shared_by_simple.append(size_of(shared))
 
     def _keep(self, file: int) -> int:
@@ -177,22 +153,22 @@ class Collector(Server):
         self._open.callback(os.close, kept := os.dup(file))
         return kept
 
-    def _add_processes(self, spaces: dict[str, Space], may_put_off: bool) -> None:
+    def _add_processes(self, spaces: dict[str, Space]) -> None:
         """The largest can share no more pages than the others do."""
-        (kept, same), found = self._writes.recall(spaces), dict[str, tuple[Spans, Spans]]()
+        found = dict[str, tuple[Spans, Spans]]()
 
         def find(name: str, is_alone: bool = False) -> None:
-            found[name] = spaces[name].find_pages(kept.get(name, Share()).elsewhere(), is_alone)
+            found[name] = spaces[name].find_pages(is_alone)
 
         sizes = {name: size_of(space.mappings) for name, space in spaces.items()}
         largest = max(sizes, key=sizes.__getitem__, default="")
-        sharers = [name for name in self._offered if name in spaces and name not in kept and name != largest]
+        sharers = [name for name, space in spaces.items() if _shares_much(space) and name != largest]
         in_parallel(find, sharers, MAX_THREADS, are_long=True)
         for name in spaces.keys() - {largest, *sharers}:  # on which threads would only take turns at Python
             find(name)
         if spaces:
             counts = (*self._shared_by_simple, *(size_of(shared) for _, shared in found.values()))
-            find(largest, not kept and sum(counts) < LEAST_PAGES)
+            find(largest, sum(counts) < LEAST_PAGES)
         candidates, bases, families = {}, {}, dict[bytes, int]()
         for name, space in spaces.items():
             bases[name], places = np.zeros(len(space.mappings), np.int64), no_spans()
@@ -206,29 +182,14 @@ class Collector(Server):
                 places = shared + bases[name][within, None]
                 places = union([places[is_heritable[within] & (places[:, 0] < MOST_FAMILIES * FAMILY_PAGES)]])
             candidates[name] = space.memory, places
-        if may_put_off and sum(size_of(places) for _, places in candidates.values()) > MOST_COMPARED_PAGES:
-            wanted = {name: places for name, (_, places) in candidates.items()}
-            if self._writes.mark(spaces, wanted, self._offered) > MOST_COMPARED_PAGES:
-                self._put_off = partial(find_shares, candidates, kept)
-                return
-        shares = find_shares(candidates, kept)
+        shares = find_shares(candidates)
         for name, space in spaces.items():
-            self._add_process(name, space, *found[name], shares[name], bases[name], same.get(name))
-        pages = {name: union([its.lent, its.elsewhere()]) for name, its in shares.items()}
-        self._writes.mark(spaces, pages, self._offered)
-        self._writes.learn(shares)
+            self._add_process(name, space, *found[name], shares[name], bases[name])
 
     def _add_process(
-        self,
-        name: str,
-        space: Space,
-        sole: Spans,
-        shared: Spans,
-        share: Share,
-        bases: Array,
-        same: Spans | None,
+        self, name: str, space: Space, sole: Spans, shared: Spans, share: Share, bases: Array
     ) -> None:
-        """`bases` has the first place of each mapping's family. `same` is as `WriteWatch.recall` gives it."""
+        """`bases` has the first place of each mapping's family."""
         mappings, places = space.mappings, space.mappings + bases[:, None]
         has_content, inheriting = meet(mappings, sole) | meet(mappings, shared), no_spans()
         is_of_file = space.flags & Flag.OF_FILE != 0
@@ -240,16 +201,9 @@ class Collector(Server):
             shared = union([shared], union([elsewhere % FAMILY_PAGES]))
         with_others, windows = pages_of(shared), []
         own = np.sort(np.concatenate([pages_of(sole), with_others]), kind="stable")
-        written = own if same is None else own[np.searchsorted(same.reshape(-1), own, "right") & 1 == 0]
-        is_watched = same is not None or name in self._offered
         for start, stop in equal_runs(own // WINDOW_PAGES):
             windows.append(window := int(own[start]) // WINDOW_PAGES)
-            first, writes = window * WINDOW_PAGES, None
-            if is_watched:
-                its = written[slice(*np.searchsorted(written, [first, first + WINDOW_PAGES]))] - first
-                writes = Writes(
-                    self._writes.since, self._writes.now, its, partial(self._watch, name, space, first)
-                )
+            first = window * WINDOW_PAGES
             self._extracts[file_name(name, window)] = Extract(
                 space.memory,
                 WINDOW_PAGES * PAGE,
@@ -257,7 +211,6 @@ class Collector(Server):
                 own[start:stop] - first,
                 0,
                 with_others[with_others // WINDOW_PAGES == window] - first,
-                writes,
             )
         huge = (sole[sole[:, 1] - sole[:, 0] >= HUGE_PAGES] + np.array([HUGE_PAGES - 1, 0])) & -HUGE_PAGES
         self._index.processes[name] = index.Process(
@@ -270,11 +223,6 @@ class Collector(Server):
             over_files=index.encode(over_files),
             huge=index.encode(huge[huge[:, 0] < huge[:, 1]]),
         )
-
-    def _watch(self, name: str, space: Space, first: int, quiet: Spans) -> None:
-        with self._turn:
-            if not self._is_closed:
-                self._writes.watch(name, space, quiet + first)
 
     def _add_views(self, name: str, views: list[_View]) -> None:
         """Each page is read through the first mapping that has it."""
@@ -301,6 +249,10 @@ class Collector(Server):
             raise Declined("Two of its shared objects have one number.")
         self._index.objects[name] = index.Object(size, len(parts))
         self._extracts |= {file_name(name, number): part for number, part in enumerate(parts)}
+
+
+def _shares_much(space: Space) -> bool:
+    return bool((space.flags & Flag.SHARING).any())
 
 
 def _within(mappings: Spans, spans: Spans) -> Array:

@@ -11,7 +11,6 @@ import time
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 from functools import cached_property
-from itertools import chain
 from math import inf
 
 from tidepool.checkpoint.capture.native import address
@@ -22,9 +21,7 @@ from tidepool.checkpoint.tables.spans import (
     flagged,
     in_order,
     no_spans,
-    outside,
     size_of,
-    union,
 )
 from tidepool.drivers.interface import Declined
 from tidepool.drivers.snapshot.memory.index import HUGE_PAGES
@@ -34,8 +31,7 @@ from tidepool.drivers.snapshot.memory.wire import Flag
 _PRESENT, _SWAPPED, _OF_FILE, _EXCLUSIVE = 0x80, 0x40, 0x20, 0x01
 _PAGEMAP_SCAN = 0xC0606610  # from Linux 6.7
 _SCAN = struct.Struct("12Q")
-_IS_WATCHED, _IS_WRITTEN, _IS_PRESENT, _IS_SWAPPED, _IS_ZERO_PAGE, _IS_HUGE = 1, 2, 8, 16, 32, 64
-_PROTECT_THEM = 1
+_IS_PRESENT, _IS_SWAPPED, _IS_ZERO_PAGE = 8, 16, 32
 _REGIONS_AT_ONCE = 16384
 _LONG_PAGES = 2**14  # a longer mapping is first searched for the parts that are in use
 _READ_PAGES = 2**19
@@ -56,21 +52,21 @@ class Space:
     deadline: float = inf  # for finding its pages, while the job stands still
     _swapped_before: list[tuple[int, int]] = field(default_factory=list)
 
-    def find_pages(self, known: Spans, is_alone: bool = False) -> tuple[Spans, Spans]:
-        """But for the `known` ones: those that are its alone, and those that another process may have too.
+    def find_pages(self, is_alone: bool = False) -> tuple[Spans, Spans]:
+        """Those that are its alone, and those that another process may have too.
 
         No span leaves its mapping.
         Asking that takes 20 ms a GB, so it is not asked about the long mappings of one that `is_alone`.
         """
         is_whole = self.flags & Flag.WHOLE != 0
-        sole, shared, is_left = [outside(self.mappings[is_whole], known)], [no_spans()], ~is_whole
+        sole, shared, is_left = [self.mappings[is_whole]], [no_spans()], ~is_whole
         is_long = self.mappings[:, 1] - self.mappings[:, 0] > _LONG_PAGES
         for at in np.flatnonzero(is_left & is_long & (self.flags & Flag.PLAIN != 0)) if is_alone else ():
             if (spans := self._scanned(*self.mappings[at].tolist())) is not None:
                 sole.append(spans)
                 is_left[at] = False
         _require_few(count := sum(map(size_of, sole)))
-        for pieces in self._batches(outside(self.mappings[is_left], known)):
+        for pieces in self._batches(self.mappings[is_left]):
             self._require_time()
             # An empty entry ends each piece, so that no run reaches into the next.
             entries = bytes(8).join(
@@ -86,18 +82,6 @@ class Space:
                 found.append(runs + (spans[:, 1] - stops)[np.searchsorted(stops, runs[:, :1])])
             _require_few(count := count + int(np.count_nonzero(is_own)))
         return in_order(sole), np.concatenate(shared)
-
-    def unwritten(self, mappings: Spans) -> Spans:
-        """The pages in memory that a `WriteWatch` has marked, and that nothing has written since."""
-        return self._scan_all(union([mappings]), _IS_WRITTEN, _IS_WATCHED | _IS_PRESENT)
-
-    def protect(self, spans: Spans) -> None:
-        """Marks the small pages there that are in memory and watched."""
-        self._scan_all(spans, _IS_HUGE | _IS_ZERO_PAGE, _IS_WATCHED | _IS_PRESENT, _PROTECT_THEM)
-
-    def _scan_all(self, spans: Spans, unwanted: int, needed: int, flags: int = 0) -> Spans:
-        scans = (self._scan(start, stop, unwanted, needed, flags) for start, stop in (spans * PAGE).tolist())
-        return np.concatenate([no_spans(), *chain.from_iterable(scans)])
 
     def note_swap(self) -> None:
         """Before `mincore` is asked, as a page that it misses may be back before `has_swapped` is."""
@@ -157,13 +141,13 @@ class Space:
                 raise
             return None
 
-    def _scan(self, start: int, stop: int, unwanted: int, needed: int = 0, flags: int = 0) -> Iterator[Spans]:
+    def _scan(self, start: int, stop: int, unwanted: int) -> Iterator[Spans]:
         regions = np.empty((_REGIONS_AT_ONCE, 3), np.int64)
         count = len(regions)
         while count == len(regions) and start < stop:
             self._require_time()
-            wanted = unwanted, unwanted | needed, _IS_PRESENT | _IS_SWAPPED, 0
-            question = _SCAN.pack(_SCAN.size, flags, start, stop, 0, address(regions), count, 0, *wanted)
+            wanted = unwanted, unwanted, _IS_PRESENT | _IS_SWAPPED, 0
+            question = _SCAN.pack(_SCAN.size, 0, start, stop, 0, address(regions), count, 0, *wanted)
             count = fcntl.ioctl(self.pagemap, _PAGEMAP_SCAN, bytearray(question))
             yield regions[:count, :2] // PAGE
             start = int(regions[count - 1, 1])  # the kernel's own word for that can be too low

@@ -2,7 +2,7 @@
 
 Only root is told which physical page is which. But the kernel says which pages have another user, and those
 are compared with the other processes' at the same place. A place has a version for each content, since a
-parent may rewrite it between forks. What has been compared once is then watched for writes.
+parent may rewrite it between forks.
 """
 
 from __future__ import annotations
@@ -42,32 +42,21 @@ class Share:
         return union([self.zeros, *self.borrowed.values()]) if self.borrowed else self.zeros
 
 
-def still_true(shares: dict[str, Share], unwritten: dict[str, Spans]) -> dict[str, Share]:
-    """Of an earlier snapshot's shares, given the pages that are as they were then."""
-    kept = {name: Share(zeros=common(shares[name].zeros, its)) for name, its in unwritten.items()}
-    for name, its in unwritten.items():
-        for lender, spans in shares[name].borrowed.items():
-            if len(spans := common(common(spans, its), unwritten.get(lender, no_spans()))):
-                kept[name].borrowed[lender] = spans
-    return _with_lent(kept)
-
-
-def find_shares(candidates: dict[str, tuple[int, Spans]], kept: dict[str, Share]) -> dict[str, Share]:
-    """For each process, the descriptor of its memory and the places that it may share, besides `kept`."""
+def find_shares(candidates: dict[str, tuple[int, Spans]]) -> dict[str, Share]:
+    """For each process, the descriptor of its memory and the places that it may share."""
     sizes = {name: size_of(places) for name, (_, places) in candidates.items()}
     wanted = {name: candidates[name][1] for name in sizes if sizes[name] >= LEAST_PAGES}
     contested = _in_several(list(wanted.values()))
     wanted = {name: spans for name in wanted if len(spans := common(wanted[name], contested))}
-    names, shares = list(wanted), {name: kept.get(name) or Share() for name in candidates}
+    names, shares = list(wanted), {name: Share() for name in candidates}
     all_lenders = _lenders([candidates[name][0] for name in names], list(wanted.values())) if names else []
     for (name, places), lenders in zip(wanted.items(), all_lenders, strict=True):
         share = shares[name]
         for lender, spans in _by_lender(places, lenders).items():
-            spans = union([spans], share.lent)  # which others go on borrowing
             if lender == _NOBODY:
-                share.zeros = union([share.zeros, spans])
-            elif names[lender] != name and len(spans):
-                share.borrowed[names[lender]] = union([share.borrowed.get(names[lender], no_spans()), spans])
+                share.zeros = union([spans])
+            elif names[lender] != name:
+                share.borrowed[names[lender]] = union([spans])
     return _with_lent(shares)
 
 

@@ -36,7 +36,7 @@ class Flag(IntFlag):
     WHOLE = 2  # all of its pages are saved, as of the vDSO
     PLAIN = 4  # anonymous, and like any other
     HERITABLE = 8  # a restore can hand its pages down through forks
-    SMALL = 16  # plain, and the kernel would give it no huge pages
+    SHARING = 16  # plain, and other processes have 2 MiB of its pages too
 
 
 class Step(IntEnum):
@@ -96,7 +96,7 @@ class Server(ABC):
     def _answer(self, line: socket.socket) -> None:
         files: list[int] = []
         try:
-            head, files, _, _ = socket.recv_fds(line, _REQUEST.size, 4)
+            head, files, _, _ = socket.recv_fds(line, _REQUEST.size, 3)
             kind, number, device, pid, size = _REQUEST.unpack(head)
             with line.makefile("rb") as stream:
                 if len(rest := stream.read(min(size, _MOST_REQUEST_BYTES))) != size:

@@ -3,6 +3,8 @@
 From Linux 6.7 a userfaultfd can mark pages, and the kernel takes the mark off at any write, for the price of
 a fault. Pages that forked processes share are marked, whose first write is a fault anyway, and so are those
 that a capture has found unchanged. See journal/pause-by-shape.md.
+
+It lost, as it made `mremap` fail (journal/bugs/9802). It runs only in commit 1bfa6f5e, as memory/writes.py.
 """
 
 from __future__ import annotations

@@ -1,19 +1,13 @@
-"""A capture that skips unwritten pages equals one that reads them all, whatever the job has done."""
+"""A later capture equals a first one, whatever the job has done, and leaves its mappings as they were."""
 
-import os
 import random
 from contextlib import closing
-from dataclasses import replace
 
 import pytest
 
 from tests.checkpoint.copy_helpers import JOB
 from tests.snapshot.test_memory import MIB, TOOLS
 from tidepool.checkpoint.capture.tracker import Tracker
-
-pytestmark = pytest.mark.skipif(
-    tuple(map(int, os.uname().release.split(".")[:2])) < (6, 7), reason="this kernel cannot track writes"
-)
 
 PROGRAM = f"""{TOOLS}
 SIZE, dice, children = 12 * MIB, random.Random(SEED), []
@@ -46,7 +40,7 @@ def end_child():
     if children: os.kill(children[-1], 9), os.waitpid(children.pop(), 0)
 ALL = [write] * 6 + [zero, read, read_into, through_proc, drop, drop_and_read, free, protect, collapse, swap]
 move(), move()
-write(), fork(), move(), move()  # which marks that page again, as a shared one
+write(), fork(), move(), move()
 while True:
     for change in dice.sample(ALL + [map_anew, fork, end_child, end_child], 5): change()
     move()
@@ -58,7 +52,7 @@ async def test_it_misses_no_change(start, tmp_path, seed):
     job = await start(python=f"SEED = {seed}{PROGRAM}")
     (empty := tmp_path / "empty").mkdir()
     fates = random.Random(seed).choices(["given up", "never taken", "saved"], [1, 1, 5], k=12)
-    saved, unread = None, []
+    saved = None
     with closing(Tracker(JOB, empty, tmp_path)) as tracker:
         for number, fate in enumerate(["saved", "saved", "never taken", "saved", *fates], 1):
             assert await job.at_move()
@@ -70,47 +64,40 @@ async def test_it_misses_no_change(start, tmp_path, seed):
                 capture.close()
             elif fate == "saved":
                 with closing(Tracker(JOB, empty, tmp_path)) as plain:
-                    (whole := plain.capture(None)).add_virtual_files(
-                        {name: replace(each, writes=None) for name, each in extracts.items()}
-                    )
+                    (whole := plain.capture(None)).add_virtual_files(extracts)
                     saved = capture.seal(1, number)[1].checkpoint
                     assert saved == whole.seal(1, number)[1].checkpoint
-            unread.append(sum(len(it.pages) - len(it.writes.pages) for it in extracts.values() if it.writes))
             job.sandbox.set_due(False)
             await job.sandbox.resume()
             job.go_on()
-    assert unread[0] == 0
-    assert unread[1] * 4096 >= 44 * MIB
-    assert sum(unread[2:]) > 4 * unread[1]
 
 
-async def test_a_job_cannot_put_a_mark_back(start):
+async def test_a_job_cannot_watch_its_own_pages_which_no_snapshot_would_keep(start):
     program = """
-import errno, fcntl, struct
-put(at := new(64 * MIB), b"x" * 64 * MIB)
+import errno, fcntl
 def answers():
     yield libc.syscall(323, 1, 0, 0, 0, 0, L(0)) < 0 and ctypes.get_errno()  # userfaultfd
-    marking = struct.pack("12Q", 96, 1, at, at + MIB, *[0] * 8)  # for PAGEMAP_SCAN
-    try: fcntl.ioctl(os.open("/proc/self/pagemap", 0), 0xC0606610, marking)
+    try: fcntl.ioctl(os.open("/proc/self/pagemap", 0), 0xC0606610, bytes(96))  # PAGEMAP_SCAN
     except OSError as error: yield error.errno
 for _ in "12": print(*map(errno.errorcode.get, answers())), move()
 """
     job = await start(python=TOOLS + program)
     while await job.at_move():
-        job.sandbox.set_due(True)
-        assert any(each.writes for each in (await job.sandbox.freeze()).virtual_files.values())
-        await job.sandbox.resume()
         await job.restore(await job.save())
         job.go_on()
     assert (await job.finish()).stdout == "ENOSYS ENOTTY\n" * 2
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="9802: a watched mapping joins no new one")
-async def test_a_mapping_that_is_mended_after_a_snapshot_can_be_resized(start):
-    program = """
-put(at := new(64 * MIB), b"x" * 64 * MIB), move()
-libc.mmap(L(at + MIB), L(MIB), 3, PRIVATE | 0x10, -1, L(0))
-print(libc.mremap(L(at), L(64 * MIB), L(128 * MIB), 1) != -1)
+@pytest.mark.parametrize("shared", [False, True])
+@pytest.mark.parametrize(("offset", "size"), [(1, 64), (64, 65)], ids=["over a part", "beside"])
+async def test_a_mapping_that_is_mended_after_a_snapshot_can_be_resized(start, offset, size, shared):
+    program = f"""
+libc.munmap(L((at := new(256 * MIB)) + 64 * MIB), L(192 * MIB)), put(at, b"x" * 64 * MIB)
+if {shared} and not os.fork(): os.kill(os.getpid(), 19)
+move()
+libc.mmap(L(at + {offset} * MIB), L(MIB), 3, PRIVATE | 0x10, -1, L(0))
+print(libc.mremap(L(at), L({size} * MIB), L(128 * MIB), 1) != -1, flush=True)
+os.kill(-1, 9) if {shared} else None
 """
     job = await start(python=TOOLS + program)
     assert await job.at_move()
