@@ -28,8 +28,8 @@ from tidepool.model.site_messages import (
     Save,
     ToCampus,
 )
-from tidepool.site import ahead, records
 from tidepool.site import job as site_job
+from tidepool.site import records, seals
 
 
 def on_the_wire(patch, tamper):
@@ -186,13 +186,13 @@ def a_line_outlasts_a_save(patch):
 def a_line_outlasts_a_save_unknown_to_hosts(patch):
     """Or the oracle would see it as they are told, before the ledger takes it in."""
     a_line_outlasts_a_save(patch)
-    sealed, begun_from = ahead.sealed, {}
+    sealed, begun_from = seals.sealed, {}
 
     def unless_overtaken(record, key):
         is_overtaken = begun_from.setdefault(record.trial, record.checkpoint) != record.checkpoint
         return None if record.trial and is_overtaken else sealed(record, key)
 
-    patch(ahead, "sealed", unless_overtaken)
+    patch(seals, "sealed", unless_overtaken)
 
 
 def a_killed_command_is_started_again(patch):

@@ -12,7 +12,7 @@ from tests.site.test_site_drafts import record
 from tidepool.host.core.events import Lending, Probed
 from tidepool.model.job import Placement, Trial
 from tidepool.model.line import with_trials
-from tidepool.site.ahead import sealed
+from tidepool.site.seals import sealed
 
 
 def cut_off(pool, campus="north"):

@@ -98,9 +98,7 @@ def test_work_that_is_kept_from_a_long_cut_is_charged():
     assert usage.slot_seconds > 600
 
 
-@pytest.mark.parametrize(
-    "is_replaced", [False, pytest.param(True, marks=open_bug("11301: only the controller knew what it is"))]
-)
+@pytest.mark.parametrize("is_replaced", [False, True])
 def test_a_job_goes_on_from_a_save_that_had_reached_one_holder(is_replaced):
     pool = Pool(grid("north", 4, 1), imitates_snapshots=True)
     job = pool.saved_job(checkpoint_every=100.0)
@@ -122,7 +120,6 @@ def test_a_job_goes_on_from_a_save_that_had_reached_one_holder(is_replaced):
     assert len(first.lines) - len(pool.starts(job)[1].began_with) < 20
 
 
-@open_bug("11301: the parked capture outlives the peer's draft before it has left its host")
 def test_a_job_keeps_its_draft_if_its_host_is_lost_just_after_a_reboot():
     job = with_an_old_save(pool := new_pool())
     runner, draft = pool.runner(job), pool.oracle.records[job].draft

@@ -62,7 +62,7 @@ class Phase(StrEnum):
 
 
 class Ahead(Struct, frozen=True, array_like=True):
-    """A job's record with what a controller has added to its line without a broker. See site/ahead.py."""
+    """A job's record with what a controller has added to its line without a broker. See site/seals.py."""
 
     encoded: bytes
     mac: str
@@ -70,6 +70,13 @@ class Ahead(Struct, frozen=True, array_like=True):
     @property
     def record(self) -> JobRecord:
         return msgpack.decode(self.encoded, type=JobRecord)
+
+
+class SealedCapture(Struct, frozen=True, array_like=True):
+    """A capture's proposal, which a host keeps with its copy for a later controller. See site/seals.py."""
+
+    encoded: bytes
+    mac: str
 
 
 class InstanceReport(Struct, frozen=True, omit_defaults=True):
@@ -131,6 +138,7 @@ class Holding(Message, frozen=True, omit_defaults=True):
     receipts: tuple[SegmentReceipt, ...] = ()  # for the output that `Ask.hand_in` had it upload
     unwritten: tuple[Checkpoint, ...] = ()  # those of `in_memory` for which a `Persist` has failed
     row: Row | None = None  # of its sweep's table, as its instance here has read it
+    sealed: tuple[SealedCapture, ...] = ()  # of the copies that may yet be saved
 
     @property
     def proposal(self) -> Proposal | None:
@@ -381,6 +389,7 @@ class Transfer(Message, frozen=True, omit_defaults=True):
         0  # another campus that has slowed it books up to this, but sends no faster than `rate`
     )
     rendezvous: Rendezvous | None = None  # a host refuses an order that has none
+    sealed: SealedCapture | None = None  # for the target, unless the checkpoint is saved
 
 
 class Persist(Message, frozen=True):

@@ -326,6 +326,9 @@ class Trial(Struct, frozen=True, omit_defaults=True):
     skipped: Checkpoint | None = None
     lost_at: float | None = None
     earlier: tuple[Placement, ...] = ()  # trials that it descends from, and that a long line has left out
+    # Of `origin`, if the instance below has that only as `skipped`, so that a peer keeps its earlier draft
+    origin_at: float | None = None
+    origin_proposal: Proposal | None = None
 
 
 class LentEpochs(Struct, frozen=True, array_like=True):

@@ -53,6 +53,10 @@ def seen_by(record: JobRecord, epoch: int) -> JobRecord:
     for trial in trials_of(record):
         if trial.draft or trial.origin == record.checkpoint:
             latest = trial
+        elif trial.origin_proposal:
+            latest = replace(
+                trial, draft=trial.origin, drafted_at=trial.origin_at, draft_proposal=trial.origin_proposal
+            )
         if trial.placement.epoch == epoch:
             return replace(
                 record,
@@ -108,12 +112,19 @@ def without_top(record: JobRecord) -> JobRecord:
     return with_trials(record, trials_of(record)[:-1])
 
 
-def with_trial(record: JobRecord, trial: Trial, draft: Proposal | None, at: float) -> JobRecord:
-    """`draft` is what it starts from, captured `at`. None for the saved checkpoint."""
+def with_trial(
+    record: JobRecord, trial: Trial, draft: Proposal | None, at: float, keeps_draft: bool = False
+) -> JobRecord:
+    """`draft` is what it starts from, captured `at`. None for the saved checkpoint. See `Claim`."""
     if draft is None:
         return with_trials(record, (*trials_of(record), replace(trial, ran_before=saved_seconds(record))))
     # The trial's host has all of it, so it no longer builds on anything.
-    record = with_draft(record, draft.checkpoint, at, replace(draft, base=None))
+    origin, earlier = replace(draft, base=None), seen_by(record, draft.checkpoint.epoch).draft
+    if keeps_draft and earlier and earlier.number < draft.checkpoint.number:
+        record = with_skipped(record, draft.checkpoint)
+        trial = replace(trial, origin_at=at, origin_proposal=origin)
+    else:
+        record = with_draft(record, draft.checkpoint, at, origin)
     ran = seen_by(record, draft.checkpoint.epoch).ran_seconds + draft.ran_seconds
     return with_trials(record, (*record.trials, replace(trial, ran_before=ran)))
 

@@ -69,6 +69,9 @@ class Claim(Message, frozen=True):
     draft: Proposal | None = None  # the latest capture of an instance on the job's line
     draft_age: float = 0.0
     expires_at: float | None = None  # of a move, by the leader's wall clock, since the runner works on
+    keeps_draft: bool = (
+        False  # the earlier one that a peer has, in case the trial's host is lost with `draft`
+    )
 
     def trial(self, placement: Placement) -> Trial:
         outcome = self.outcome and Outcome(self.outcome.cause, detail=self.outcome.detail[:MOST_WHY])

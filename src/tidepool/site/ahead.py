@@ -4,14 +4,9 @@ Hosts keep that copy and list it in their reports, so any later controller can h
 sealed, or a host could name itself as any lost job's trial. See journal/trials.md.
 """
 
-import hmac
-
-import msgspec
-from blake3 import blake3
 from msgspec.structs import replace
 
 from tidepool.model import line
-from tidepool.model.host_messages import Ahead
 from tidepool.model.job import JobRecord, Placement
 from tidepool.model.site_messages import Action, Claim, Note, Skip
 
@@ -35,18 +30,5 @@ def changed(record: JobRecord, action: Action, author: int, wall: float) -> JobR
         epoch = line.next_lent_epoch(record, author)
         assert epoch is not None, record.id
         trial = replace(action.trial(Placement(action.host, action.ticket, epoch)), started_at=wall)
-        return line.with_trial(record, trial, action.draft, wall - action.draft_age)
+        return line.with_trial(record, trial, action.draft, wall - action.draft_age, action.keeps_draft)
     return line.without_top(record)
-
-
-def sealed(record: JobRecord, key: str) -> Ahead:
-    encoded = msgspec.msgpack.encode(record)
-    return Ahead(encoded, _mac(encoded, key))
-
-
-def is_sealed(ahead: Ahead, key: str) -> bool:
-    return bool(key) and hmac.compare_digest(ahead.mac.encode(), _mac(ahead.encoded, key).encode())
-
-
-def _mac(encoded: bytes, key: str) -> str:
-    return blake3(encoded, key=blake3(key.encode()).digest()).hexdigest(16)

@@ -11,7 +11,7 @@ from tidepool.model.job import EPOCHS_PER_ERA, FINAL_STATES, Cause, JobRecord, J
 from tidepool.model.line import drafted_seconds, joined, placements_of, trials_of
 from tidepool.model.reasons import NO_HOLDERS
 from tidepool.model.site_messages import JobNews
-from tidepool.site import ahead
+from tidepool.site import ahead, seals
 from tidepool.site.fleet import Host, is_empty
 from tidepool.site.job import Below, Job
 from tidepool.site.membership import Membership
@@ -161,7 +161,7 @@ class Records:
             self.tell(job, host)
 
     def _take_line(self, job: Job, holding: Holding) -> None:
-        if holding.ahead and ahead.is_sealed(holding.ahead, self._state.line_key):
+        if holding.ahead and seals.is_sealed(holding.ahead, self._state.line_key):
             told = holding.ahead.record
             if told.id == job.id and (line := _furthest(job.recorded, told)) is not job.recorded:
                 self._update(job, line)
@@ -174,7 +174,7 @@ class Records:
 
     def tell(self, job: Job, host: Host) -> None:
         state = self._state
-        line = None if job.recorded is job.ledger else ahead.sealed(job.recorded, state.line_key)
+        line = None if job.recorded is job.ledger else seals.sealed(job.recorded, state.line_key)
         may_carry = state.is_alone or (job.run.only_drafts and host.cut_off_since < inf)
         state.order(host, News(job.id, job.ledger, state.stamp, ahead=line, is_alone=may_carry))
 

@@ -9,7 +9,7 @@ from math import inf
 
 from tidepool.host.core.effects import CancelTransfer, DropCopy, Effect, PersistCopy, VerifyCopy
 from tidepool.host.core.events import Copy
-from tidepool.model.host_messages import Parked, Transfer
+from tidepool.model.host_messages import Parked, SealedCapture, Transfer
 from tidepool.model.ids import HostName, JobId
 from tidepool.model.job import FINAL_STATES, Checkpoint, JobRecord
 
@@ -30,6 +30,7 @@ class Copies:
         self.unchecked: int | None = None  # the disk that an earlier run's take, until they are verified
         self.base: Checkpoint | None = None
         self.unwritten: tuple[Checkpoint, ...] = ()  # as in `Holding`
+        self.sealed: dict[Checkpoint, SealedCapture] = {}  # likewise
         self._persisting: set[Checkpoint] = set()
         self.host = host
         self._job = job
@@ -84,6 +85,7 @@ class Copies:
 
     def forget(self, checkpoint: Checkpoint) -> None:
         self.kept.pop(checkpoint, None)
+        self.sealed.pop(checkpoint, None)
         self.unwritten = tuple(each for each in self.unwritten if each != checkpoint)
         if checkpoint == self.base:
             self.base = None
@@ -111,6 +113,8 @@ class Copies:
             if record.has_outlived(order.checkpoint):
                 self.cancel(order.id)
         outlived = [checkpoint for checkpoint in self.kept if record.has_outlived(checkpoint)]
+        for decided in filter(None, (record.checkpoint, *outlived)):
+            self.sealed.pop(decided, None)
         is_current = any(each in self.kept for each in [record.checkpoint, *record.drafts])
         wants_base = record.state not in FINAL_STATES and not is_current
         self.base = max(filter(self.is_on_disk, outlived), key=_age, default=None) if wants_base else None

@@ -41,6 +41,12 @@ def lacks_base(state: CampusState, job: Job) -> bool:
     return saved is not None and not state.holders(job, saved.checkpoint) and not state.detector.is_in_grace()
 
 
+def has_draft_beyond(state: CampusState, job: Job, host: Host) -> bool:
+    """Whether the job's draft would outlast that host, even if its peer is now restarting."""
+    draft, present = job.record.draft, state.present.get(job.id, ())
+    return draft is not None and any(each is not host and each.can_send(job.id, draft) for each in present)
+
+
 def has_base(job: Job, capture: Capture, host: Host) -> bool:
     """Whether the runner, which may hold only a delta, can serve that host."""
     return capture.proposal.base is None or job.is_followed_by(host, capture.proposal.base)

@@ -20,6 +20,7 @@ from tidepool.site.fleet import Host, Lab
 from tidepool.site.job import Job
 from tidepool.site.links.transfers import Shipment
 from tidepool.site.placement.disk import disk_that_no_host_lends
+from tidepool.site.seals import opened_capture
 from tidepool.site.state import CampusState
 
 # A job that was stopped in good order is to repeat nothing, even if that takes somewhat longer.
@@ -47,7 +48,14 @@ def origins_of(state: CampusState, keeper: Keeper, job: Job, lost: Host) -> list
     find_draft(state, job, instance)
     last = left_behind(job, instance) if instance and lost.in_touch else None
     prepared = job.run.candidate.draft if job.run.candidate else None
-    known = (last and job.run.capture_of(last), prepared, job.save.latest, *job.save.captures)
+    _recall_sealed(state, job)
+    known = (
+        *job.save.recalled.values(),
+        last and job.run.capture_of(last),
+        prepared,
+        job.save.latest,
+        *job.save.captures,
+    )
     captures = {each.proposal.checkpoint: each for each in known if each}
     origins = [
         _weighed(state, keeper, job, capture, lost)
@@ -57,6 +65,14 @@ def origins_of(state: CampusState, keeper: Keeper, job: Job, lost: Host) -> list
         and not disk_that_no_host_lends(job, capture.proposal, state)
     ]
     return sorted(origins, key=lambda each: -each.capture.proposal.checkpoint.number)
+
+
+def _recall_sealed(state: CampusState, job: Job) -> None:
+    """The captures whose copies set out under an earlier controller, or before a trial that is gone."""
+    for host in state.present.get(job.id, ()):
+        for shown in host.holdings[job.id].sealed:
+            if shown not in job.save.recalled and (found := opened_capture(shown, job.id, state.line_key)):
+                job.save.recall(shown, Capture(found[0], min(found[1] - state.wall_offset, state.clock.now)))
 
 
 def has_revoked_host(state: CampusState, job: Job) -> bool:

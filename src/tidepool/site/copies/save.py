@@ -15,6 +15,7 @@ from dataclasses import dataclass
 from enum import Enum, auto
 from math import inf
 
+from tidepool.model.host_messages import SealedCapture
 from tidepool.model.job import Checkpoint, Proposal
 from tidepool.site.clock import Stopwatch
 from tidepool.site.fleet import Host
@@ -94,6 +95,7 @@ class SaveState:
         self.draft: Capture | None = None
         self.earlier_draft: Capture | None = None
         self.latest: Capture | None = None  # to have been in hand. A holder may have it when its runner goes.
+        self.recalled: dict[SealedCapture, Capture] = {}  # from hosts, while the runner is lost
         self.expansion = 1.0  # bytes on a holder's disk for each on the wire, as of the latest capture
 
         self.safe_at = now  # when the work that is not saved began
@@ -204,6 +206,10 @@ class SaveState:
 
     def runner_is_well(self) -> None:
         self.has_runner_gone, self.held_back, self.forgone = False, Stopwatch(), set()
+        self.recalled = {}
+
+    def recall(self, shown: SealedCapture, capture: Capture) -> None:
+        self.recalled[shown] = capture
 
     def runner_went(self) -> None:
         self.draft_peer, self.has_runner_gone = None, True

@@ -13,6 +13,7 @@ from tidepool.model.job import Checkpoint, JobState
 from tidepool.model.reasons import LEFT_SHARED_HOST, Reason
 from tidepool.model.site_messages import Claim, HandBack, Hold
 from tidepool.policy.freshness import RECENT_SECONDS
+from tidepool.site.copies.facts import has_draft_beyond
 from tidepool.site.copies.origins import Origin
 from tidepool.site.fleet import Host
 from tidepool.site.job import Job, RunPhase
@@ -268,6 +269,7 @@ class Restoring:
             if old and job.run.started_at is None:  # this controller has never heard it
                 behind = old.since - draft.at
             claim = replace(claim, behind=max(0.0, behind), draft=draft.proposal, draft_age=max(0.0, age))
+            claim = replace(claim, keeps_draft=host.knows_skips and has_draft_beyond(self._state, job, host))
         elif old and on_trial:
             claim = replace(claim, behind=max(0.0, job.unsaved_seconds(old.since)))
         holdings = (each.holdings[job.id] for each in self._state.present.get(job.id, ()) if each.in_touch)

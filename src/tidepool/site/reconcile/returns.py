@@ -13,6 +13,7 @@ from tidepool.model.job import JobState
 from tidepool.model.line import seen_by
 from tidepool.model.reasons import Reason
 from tidepool.model.site_messages import Skip
+from tidepool.site.copies.facts import has_draft_beyond
 from tidepool.site.copies.keeper import Keeper
 from tidepool.site.copies.origins import left_behind
 from tidepool.site.copies.save import Capture, SavePhase
@@ -187,7 +188,7 @@ class Returns:
         return any(not host.back_in and host.since < runner.leaves_since for host in sources)
 
     def _takes_up(self, job: Job, runner: Host, parked: Parked) -> bool:
-        """Makes the capture an origin like any other. One that must wait or travel becomes the draft."""
+        """Makes the capture an origin like any other. It outlives no draft that a peer has."""
         state, record, now = self._state, job.record, self._state.clock.now
         is_named = parked.checkpoint == record.draft
         if is_named and (job.save.known(record.draft) or record.draft_proposal):
@@ -196,11 +197,13 @@ class Returns:
         if parked.proposal is None:  # its output is on its way to the vault
             return not state.clock.reached(runner.since + max(work, LONGEST_CHECK_SECONDS))
         is_next = parked.checkpoint.number == record.next_number or parked.checkpoint == record.skipped
-        if is_next and runner.takes_more and (job.run.kept_slot is runner or job.is_prepared_on(runner)):
-            if not (job.save.latest and job.save.latest.proposal == parked.proposal) or job.save.capture:
+        goes_on_here = runner.takes_more and (job.run.kept_slot is runner or job.is_prepared_on(runner))
+        if is_next and (goes_on_here or has_draft_beyond(state, job, runner)):
+            is_known = job.save.latest is not None and job.save.latest.proposal == parked.proposal
+            if not is_known or (goes_on_here and job.save.capture):
                 self._set_aside(job)
                 job.save.parked_found(Capture(parked.proposal, now))
-            return False  # it goes on where it is, and the claim names it
+            return False  # a claim names it, or `Rescue` does once another host has it
         self._set_aside(job)
         if is_named:
             job.save.draft_found(Capture(parked.proposal, now))

@@ -215,7 +215,9 @@ class Changes:
             return host is not None and allows(spec.campuses, host.campus)
 
         trials = [
-            replace(each, draft_proposal=kept(each.draft_proposal))
+            replace(
+                each, draft_proposal=kept(each.draft_proposal), origin_proposal=kept(each.origin_proposal)
+            )
             for each in takewhile(is_allowed, new.trials)
         ]
         new = line.shortened(line.with_trials(new, tuple(trials)))
@@ -350,7 +352,7 @@ class Changes:
         placement = Placement(claim.host, claim.ticket, line.next_epoch(record))
         if claim.on_trial:
             trial = claim.trial(placement)
-            new = line.with_trial(record, trial, draft, self._clock.wall - claim.draft_age)
+            new = line.with_trial(record, trial, draft, self._clock.wall - claim.draft_age, claim.keeps_draft)
             return replace(line.shortened(new), version=version)
         state = JobState.FINISHING if record.saved and record.saved.end else JobState.RUNNING
         return replace(
