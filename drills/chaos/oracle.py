@@ -561,12 +561,11 @@ class Oracle:
         return old.trial if is_adopted else old.runner
 
     def _require_descent(self, record: JobRecord, placement: Placement) -> None:
-        """It really began with the saved checkpoint, or a named capture of an instance that did, and so on."""
+        """It really began with the saved checkpoint, or a draft of an instance that did, and so on."""
         origin = self.runs[placement.ticket].origin
         if origin != record.checkpoint:
-            makers = [
-                each for each in _line(record) if origin in record.drafts and each.epoch == origin.epoch
-            ]
+            named = {each.epoch for each in record.drafts if each == origin}
+            makers = [each for each in _line(record) if each.epoch in named]
             makers += [each for each in left_out(record) if origin and each.epoch == origin.epoch]
             require(makers, "P2", f"{record.id} resumes from {origin}, which is not saved")
             if makers[0] != record.runner:

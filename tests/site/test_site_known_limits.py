@@ -57,9 +57,7 @@ def test_a_move_over_thin_links_repeats_only_seconds():
     assert len(first.lines) - len(pool.starts(job)[1].began_with) < 10
 
 
-@pytest.mark.parametrize(
-    "seconds", [700, pytest.param(10, marks=open_bug("11210: it has no epochs before the job's next save"))]
-)
+@pytest.mark.parametrize("seconds", [700, 10])
 def test_a_controller_that_restarted_before_a_cut_restores_a_lost_job(seconds):
     pool = Pool(grid("north", 5, 2), imitates_snapshots=True)
     job = pool.saved_job(checkpoint_every=600.0)

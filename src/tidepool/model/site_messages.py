@@ -69,9 +69,7 @@ class Claim(Message, frozen=True):
     draft: Proposal | None = None  # the latest capture of an instance on the job's line
     draft_age: float = 0.0
     expires_at: float | None = None  # of a move, by the leader's wall clock, since the runner works on
-    keeps_draft: bool = (
-        False  # the earlier one that a peer has, in case the trial's host is lost with `draft`
-    )
+    keeps_draft: bool = False  # the earlier one that a peer has, in case `draft` is lost with this host
 
     def trial(self, placement: Placement) -> Trial:
         outcome = self.outcome and Outcome(self.outcome.cause, detail=self.outcome.detail[:MOST_WHY])
@@ -166,6 +164,15 @@ class Change(Message, frozen=True):
     version: int
     action: Action
     author: int = 0  # new whenever a controller takes up the job, since it then knows no earlier trial
+
+
+class Borrow(Message, frozen=True):
+    """Lend these authors epochs for their jobs, as a `Change` would. Only for a leader that `takes_remarks`.
+
+    Each is answered with a `JobNews`. Like a remark it keeps the version, so no host's record goes stale.
+    """
+
+    authors: dict[JobId, int]
 
 
 class Directory(Message, frozen=True):
@@ -283,7 +290,7 @@ class JobNews(Message, frozen=True):
     reserved: tuple[HostName, ...] = ()  # hosts that the queue keeps for other jobs than this dispatched one
 
 
-CampusRequest: TypeAlias = Change | Directory | Heard | Tell | Invite | Witness | Stranger | Load
+CampusRequest: TypeAlias = Change | Borrow | Directory | Heard | Tell | Invite | Witness | Stranger | Load
 CampusOrder: TypeAlias = Assign | Plans | JobNews | Directory | Heard | Tell
 
 

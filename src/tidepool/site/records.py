@@ -7,10 +7,11 @@ from operator import attrgetter
 from msgspec.structs import replace
 
 from tidepool.model.host_messages import Ask, Holding, InstanceReport, News, Phase
+from tidepool.model.ids import JobId
 from tidepool.model.job import EPOCHS_PER_ERA, FINAL_STATES, Cause, JobRecord, JobState
 from tidepool.model.line import drafted_seconds, joined, placements_of, trials_of
 from tidepool.model.reasons import NO_HOLDERS
-from tidepool.model.site_messages import JobNews
+from tidepool.model.site_messages import Borrow, JobNews
 from tidepool.site import ahead, seals
 from tidepool.site.fleet import Host, is_empty
 from tidepool.site.job import Below, Job
@@ -22,6 +23,7 @@ from tidepool.site.state import CampusState
 from tidepool.site.tokens import Tokens
 
 REST_SECONDS = 1.0  # after a refusal that the record does not explain
+MOST_BORROWED = 200  # jobs at each round of chores, since the ledger writes each one's record
 
 log = logging.getLogger(__name__)
 _OF_HOSTS = (Cause.LOST, Cause.NO_ROOM, Cause.HOST_FAULT, Cause.CANNOT_RESTORE)
@@ -43,6 +45,7 @@ class Records:
         self._membership = membership
         self._reconciler = reconciler
         self._authors = Tokens(state.random, state.clock.now, state.fleet.campus, "author")
+        self._may_lack_epochs: dict[Job, None] = {}
 
     def take_all(self, everything: tuple[JobNews, ...]) -> None:
         state = self._state
@@ -55,12 +58,23 @@ class Records:
             if (known := state.jobs.get(news.record.id)) and known.ledger.version == news.record.version:
                 known.follow(known.recorded, news.record)  # this leader may lack remarks, or have another's
         for job in state.jobs.values():
-            job.changing = False
+            job.changing, self._may_lack_epochs[job] = False, None
             if job.recorded is not job.ledger:  # which a leader of 0.5.1 would not take in
                 self._update(job, _furthest(job.ledger, job.recorded) if state.line_key else job.ledger)
             self._reconciler.reconsider_move(job)
             state.invite(job)
             state.mark(job)
+
+    def borrow_epochs(self) -> None:
+        """For jobs that came from another controller, whose next change may be an hour away."""
+        state, authors = self._state, dict[JobId, int]()
+        while self._may_lack_epochs and len(authors) < MOST_BORROWED:
+            job, _ = self._may_lack_epochs.popitem()
+            is_active = job.is_restore and job.record.state not in (JobState.HELD, *FINAL_STATES)
+            if is_active and not job.has_lent_epoch:
+                authors[job.id] = job.author
+        if authors and state.takes_remarks:
+            state.to_broker.append(Borrow(authors))
 
     def set_alone(self, is_alone: bool) -> None:
         """A change that was in flight may yet be applied. So no candidate of it gets a second epoch."""
@@ -112,6 +126,9 @@ class Records:
                 self._update(job, job.ledger)
             if news.refusal:
                 log.warning("A change to job %s was refused: %s", job.id, news.refusal)
+        elif record.version == job.ledger.version and job.recorded is job.ledger:
+            job.ledger = replace(job.ledger, lent=record.lent)  # see `Borrow`
+            job.follow(job.ledger, replace(job.noted, lent=record.lent))
         state.mark(job)
 
     def heard(self, job: Job, host: Host, holding: Holding, *, greeting: bool) -> None:
@@ -181,6 +198,7 @@ class Records:
     def _adopt(self, job: Job) -> None:
         state = self._state
         state.jobs[job.id], job.author = job, int(self._authors.new()[:14], 16)
+        self._may_lack_epochs[job] = None
         state.mark(job)
         if job.record.runner:  # which may never be met, and is then awaited by what it has not saved
             saved, started_at = job.record.saved, job.ledger.started_at
@@ -278,6 +296,7 @@ class Records:
         if job.record.state is not JobState.QUEUED:
             state.health.forget(job)
         del state.jobs[job.id]
+        self._may_lack_epochs.pop(job, None)
         for host in job.watched:
             del state.watchers[host][job]
         for host in list(state.present.get(job.id, ())):

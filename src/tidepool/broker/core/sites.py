@@ -204,6 +204,8 @@ class Sites:
         match item:
             case Change():
                 self._changes.apply(campus, item)
+            case site_messages.Borrow():
+                self._changes.lend(campus, item)
             case site_messages.Directory():
                 self.bulletin.take(campus, item.hosts)
                 self._trust.hear_hosts(campus, item.hosts)

@@ -121,7 +121,8 @@ class Share:
         saved = record.checkpoint
         instance = self.instance
         is_read = instance is not None and not (instance.is_runner and instance.run.phase is Phase.RUNNING)
-        is_unneeded = record == self.record and self._host not in record.holders and not is_read
+        is_latest = self.record is not None and record.version == self.record.version
+        is_unneeded = is_latest and self._host not in record.holders and not is_read
         if saved and is_unneeded and seen > self.recalled_at and self.copies.is_on_disk(saved):
             if instance:
                 instance.allotment.shared_disk = 0

@@ -50,6 +50,7 @@ from tidepool.model.notes import MAX_CODE, can_be_said, with_note
 from tidepool.model.reasons import Reason
 from tidepool.model.site_messages import (
     Action,
+    Borrow,
     CatchUp,
     Change,
     Claim,
@@ -135,6 +136,14 @@ class Changes:
             self._histories.follow(old, new, *_account(old, new, action), ran)
         if isinstance(action, HandBack):
             self._dispatcher.handed_back(campus, family.demand(new.needs))
+
+    def lend(self, campus: CampusName, borrow: Borrow) -> None:
+        for job, author in borrow.authors.items():
+            if (found := self._jobs.find(job)) and looked_after_by(old := found[1]) == campus:
+                new = line.lending_to(old, author)
+                if not (old.state in FINAL_STATES or is_oversized(new)):
+                    self._outbox.boundary()
+                    self._jobs.put(found[0], old, new)
 
     def _remark(self, family: Family, record: JobRecord, note: Note) -> None:
         noted = with_note(record, note, self._clock.wall)
