@@ -191,6 +191,7 @@ class Oracle:
     def shown(self, record: JobRecord) -> None:
         known = self.records.get(record.id)
         is_written = _standing(record) in self._written[record.id, record.version]
+        is_written &= record.lent is None or record.lent.first in self._lent[record.id]
         is_current = known is not None and is_written and _differs_by_remarks(record, known)
         durable = is_current or (known is not None and record.version < known.version)
         self._require(
@@ -416,6 +417,9 @@ class Oracle:
             require(is_same, "rule 1", f"{job} changed after its end")
         is_new = new.version > old.version or _differs_by_remarks(old, new)
         require(is_new, "rule 1", f"the version of {job} did not rise")
+        if old.lent and new.lent != old.lent and new.version == old.version:
+            is_unused = new.lent and new.lent.first >= old.lent.first + LENT_EPOCHS
+            require(is_unused, "rule 7", f"epochs of {job} were lent twice")
         if new.state in FINAL_STATES or new.state is JobState.HELD:
             require(not (new.runner or new.trial), "rule 1", f"{job} is {new.state} with an open epoch")
         if new.output != old.output:
@@ -730,13 +734,13 @@ def _standing(record: JobRecord) -> object:
 
 
 def _differs_by_remarks(one: JobRecord, other: JobRecord) -> bool:
-    """If at all. Those say only how an active job stands, and keep its version."""
+    """If at all. Those say only how an active job stands, and keep its version, as a loan does."""
 
     def bare(record: JobRecord) -> JobRecord:
         if record.state is JobState.HELD or record.state in FINAL_STATES:
             return record
         trials = tuple(replace(each, lost_at=None) for each in record.trials)
         unsaid = {"reason": "", "reason_code": "", "lost_at": None, "is_cut_off": False}
-        return replace(record, state=JobState.RUNNING, trials=trials, **unsaid)
+        return replace(record, state=JobState.RUNNING, trials=trials, lent=None, **unsaid)
 
     return bare(one) == bare(other)

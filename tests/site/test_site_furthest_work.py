@@ -9,7 +9,7 @@ from drills.chaos.layout import MIB, grid
 from tests.chaos.scripted import LONG, Pool
 from tests.site.test_site_alone import cut_off, on_north
 from tests.site.test_site_drafts import THIN, having, record
-from tests.site.test_site_reboots import new_pool, reboot, reboot_all, repeated, with_an_old_save
+from tests.site.test_site_reboots import lose_draft, new_pool, reboot, reboot_all, repeated, with_an_old_save
 from tests.site.test_site_trials import CRAWLING, history, queued_trial
 from tidepool.host.core.events import Lending, PassedLimit
 from tidepool.model.errors import TidepoolError
@@ -179,6 +179,7 @@ def test_a_reclaimed_holder_is_not_told_to_write_the_only_draft():
 def test_a_silent_trial_is_awaited_as_a_runner_is_with_another_beside_it(is_back):
     job = with_an_old_save(pool := new_pool())
     pool.until(lambda: pool.status(job).at_risk_seconds > 2000, 3000)
+    lose_draft(pool, job)
     runner = reboot_all(pool, job)
     pool.until(lambda: len(pool.starts(job)) == 2, 400)
     runner.pause()

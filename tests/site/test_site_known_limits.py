@@ -46,7 +46,6 @@ def test_a_reclaimed_job_that_saves_itself_repeats_nothing():
     assert pool.starts(job)[-1].began_with == first.lines
 
 
-@open_bug("11209: it runs on while its last changes are sent")
 def test_a_move_over_thin_links_repeats_only_seconds():
     thin = tuple(LabPlan(f"north-{lab}", link=MIB) for lab in "abcd")
     pool = Pool(grid("north", 4, 1), (CampusPlan("north", labs=thin),), imitates_snapshots=True)

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from drills.chaos.disk import Disk
 from drills.chaos.layout import MIB, grid
 from tests.chaos.scripted import LONG, Pool
-from tidepool.host.core.events import Going, Lending
+from tidepool.host.core.events import CopyDamaged, Going, Lending
 from tidepool.model.fleet import CampusPlan, LabPlan
 from tidepool.model.job import Cause, Outcome
 from tidepool.model.site_messages import Claim
@@ -27,6 +27,12 @@ def with_an_old_save(pool, **options):
     job = pool.saved_job(HEAVY, checkpoint_every=None, **options)
     pool.until(lambda: pool.status(job).at_risk_seconds > 600 and pool.status(job).draft_age_seconds, 3000)
     return job
+
+
+def lose_draft(pool, job):
+    for machine in pool.machines.values():
+        if machine is not pool.runner(job):
+            machine.agent.tell(CopyDamaged(job, pool.oracle.records[job].draft))
 
 
 def reboot(pool, machine, off_seconds=180.0):
@@ -228,6 +234,7 @@ def test_hosts_that_are_overdue_are_not_awaited_behind_one_that_stays():
 @pytest.mark.parametrize("is_back", [True, False])
 def test_a_trial_with_the_only_copy_of_much_work_is_awaited_through_a_pause(is_back):
     job = with_an_old_save(pool := new_pool())
+    lose_draft(pool, job)
     runner = reboot_all(pool, job)
     pool.until(lambda: len(pool.starts(job)) == 2, 400)
     runner.pause()

@@ -10,6 +10,7 @@ from tests.chaos.scripted import LONG, Pool
 from tests.site.test_site_drains import drain
 from tests.site.test_site_futile_work import north
 from tests.site.test_site_moves_into_memory import ask_to_move
+from tidepool.host.core.pace import Pace
 from tidepool.model.fleet import CampusPlan, LabPlan
 from tidepool.model.site_messages import Claim, Save
 from tidepool.policy.freshness import Freshness
@@ -139,6 +140,7 @@ def test_a_moves_last_changes_reach_its_next_host_by_the_commit(monkeypatch):
     last, change = [], CampusState.change
     pool, job, _ = far_from_any_copy()
     monkeypatch.setattr(CampusState, "change", note)
+    monkeypatch.setattr(Pace, "stops_for", lambda *_: "")  # as a host of 0.6.0
     drain(pool, pool.runner(job).node)
     assert steps_lost(pool, job) < 10
     assert last == [(True, pool.starts(job)[1].machine.node)]

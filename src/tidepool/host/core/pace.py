@@ -4,6 +4,7 @@ from math import inf
 
 from tidepool.model.host_messages import Due
 from tidepool.model.job import Checkpoint, Proposal
+from tidepool.policy.freshness import RECENT_SECONDS
 
 ASSUMED_INTERVAL_SECONDS = 120.0  # until a controller names one
 RARE_GAP_INTERVALS = 0.5  # capturing at safe points this far apart at most doubles the rate of saves
@@ -43,6 +44,11 @@ class Pace:
 
     def must_be_whole(self, number: int) -> bool:
         return self._due is not None and self._due.whole and self._due.number >= number
+
+    def stops_for(self, number: int, now: float) -> str:
+        """Why that capture is to be the last, if it is. After long, the move may have been called off."""
+        is_ordered = self._due is not None and self._due.number == number
+        return self._due.stops_for if self._due and is_ordered and now < self._due_at + RECENT_SECONDS else ""
 
     def turn_seconds(self, *, is_urgent: bool) -> float:
         """How long a capture may wait for those of the host's other jobs."""

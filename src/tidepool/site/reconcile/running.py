@@ -22,6 +22,7 @@ from tidepool.site.reconcile.moves import (
     give_up_at,
     is_late_for_last_save,
     last_save_due,
+    may_stop_for,
     most_output,
     move_from_cut_off,
     move_from_shared_host,
@@ -252,11 +253,12 @@ class Running:
             state.order(runner, Ask(job.id))
 
     def _move_or_order_save(self, job: Job, placement: Placement, runner: Host, move: Move | None) -> None:
-        """A move is a save at once, and then a restore from it."""
+        """A move is a save at once, and then a restore from it, or from a last capture if it has got old."""
         state, run, saved = self._state, job.run, job.record.saved
         if move and job.save.safe_at >= move.saved_after and needs_newer_save(job, runner, state):
             self._candidates.await_newer_save(job)
             move = move._replace(saved_after=state.clock.now - DATING_SECONDS)
+            run.stops_after = move.saved_after
             state.mark(job)
         run.move_after = move.saved_after if move else last_save_due(job, runner, state)
         if not move and is_late_for_last_save(job, runner, state) and self._saving.save_draft(job, runner):
@@ -271,8 +273,14 @@ class Running:
             run.stay_until = state.clock.now + max(job.pace.interval, state.tuning.stay_seconds)
             state.mark(job)
         self._restoring.enter(job, RunPhase.RUNNING if run.move_after is None else RunPhase.MOVING)
+        stops = run.move_after == run.stops_after and may_stop_for(job, run.move_target, state)
         self._saving.order_next(
-            job, placement.epoch, runner, most_output(job, runner, state), at_once=job.is_save_urgent
+            job,
+            placement.epoch,
+            runner,
+            most_output(job, runner, state),
+            at_once=job.is_save_urgent,
+            stops_for=move.why if move and stops else "",
         )
 
     def _end(

@@ -239,7 +239,8 @@ class Trials:
         if self._rescue.keeps_work(job, host, resumes_after(job, ending), is_dead=is_dead):
             return True
         if is_dead:
-            self._drop(job, host)
+            detail = ending.outcome.detail[:200] if ending else ""
+            self._drop(job, host, detail and f"Its trial on {host.name} ended: {detail}.")
         elif requests.awaits_host(state, job, host):
             self._restoring.enter(job, RunPhase.GRACE)
         elif self._is_all_at_stake(job, host):
@@ -265,9 +266,13 @@ class Trials:
 
     def _may_be_paused(self, job: Job, host: Host) -> bool:
         """A start from a draft below it would close it, so that waits as long as a takeover would."""
+        state, trial = self._state, trials_of(job.recorded)[-1]
         at_stake = host.since - (job.run.started_at or host.since)
-        patience = min(at_stake, self._state.tuning.trial_seconds(at_stake))
-        return not self._state.clock.reached(host.since + patience)
+        if trial.origin and trial.origin_proposal and not state.sources(job, trial.origin):
+            earlier = seen_by(job.recorded, trial.origin.epoch).draft_proposal
+            at_stake += trial.origin_proposal.ran_seconds - (earlier.ran_seconds if earlier else 0.0)
+        patience = min(at_stake, state.tuning.trial_seconds(at_stake))
+        return not state.clock.reached(host.since + patience)
 
     def _drop(self, job: Job, host: Host, why: str = "") -> None:
         self._restoring.enter(job, RunPhase.SPECULATIVE)

@@ -152,7 +152,7 @@ class Histories:
         self, ended: InstanceView, seen: JobRecord, heir: Trial, draft: Checkpoint
     ) -> InstanceView:
         """A runner or trial whose draft an adopted line went on from."""
-        stopped_at = (seen.drafted_at or self._clock.wall) + heir.behind
+        stopped_at = (heir.origin_at or seen.drafted_at or self._clock.wall) + heir.behind
         return replace(
             ended,
             ended=heir.why,
