@@ -32,7 +32,8 @@ def with_an_old_save(pool, **options):
 def lose_draft(pool, job):
     for machine in pool.machines.values():
         if machine is not pool.runner(job):
-            machine.agent.tell(CopyDamaged(job, pool.oracle.records[job].draft))
+            machine.agent.in_memory.pop(key := (job, pool.oracle.records[job].draft), None)
+            machine.agent.tell(CopyDamaged(*key))
 
 
 def reboot(pool, machine, off_seconds=180.0):

@@ -133,6 +133,8 @@ class CampusState:
         runner, lost_seconds = self.runner_of(job), None
         if runner and not runner.in_touch and shown is not JobState.RUNNING:  # as behind a cut-off
             lost_seconds = self.clock.now - runner.since
+        elif runner and shown is JobState.RESTORING and not job.trial and job.run.stopped_at < inf:
+            lost_seconds = max(0.0, self.clock.now - job.run.stopped_at)
         note = Note(shown, reason, False, code, lost_seconds, self.is_cut_off(job))
         noted = with_note(record, note, self.clock.now + self.wall_offset)
         if noted == record or not can_be_said(record, shown):

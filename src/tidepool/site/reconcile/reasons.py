@@ -134,10 +134,16 @@ def being_restored(job: Job, host: Host) -> Why:
     return Reason.BEING_RESTORED, f"Being restored on {host.name} from {origin}."
 
 
+def stopped_on(job: Job, runner: Host) -> Why:
+    if job.is_halted_on(runner):
+        why = f"It has been stopped on {runner.name}, since {runner.reason}, and moves once it is saved."
+        return Reason.SAVING_AFTER_RECLAIM, why
+    return Reason.RESCUING, f"It has been stopped on {runner.name}, and its last work is being saved."
+
+
 def rescuing(job: Job, lost: Host) -> Why:
     if job.is_halted_on(lost):
-        why = f"It has been stopped on {lost.name}, since {lost.reason}, and moves once it is saved."
-        return Reason.SAVING_AFTER_RECLAIM, why
+        return stopped_on(job, lost)
     return Reason.RESCUING, f"Its work since the last save is being rescued from {lost.lab.name}."
 
 

@@ -169,6 +169,8 @@ class Running:
         has_ended = instance.phase is Phase.FINISHING or (saved is not None and saved.end is not None)
         shown = JobState.FINISHING if has_ended else JobState.RUNNING
         is_at_work = bool(instance.epoch) and not has_ended
+        if stands_still := is_at_work and instance.stays_stopped:
+            shown = JobState.RESTORING
         is_stopping = bool(job.record.pending_hold) or stops_soon(job, runner, instance, state)
         if has_ended or job.save.capture or is_stopping:
             job.run.leaves_for = None
@@ -230,8 +232,8 @@ class Running:
         if is_at_work and instance.is_restoring:
             state.note(job, JobState.RESTORING, *reasons.resuming(runner))
             return
-        if is_at_work and job.is_halted_on(runner):
-            state.note(job, JobState.RESTORING, *reasons.rescuing(job, runner))
+        if stands_still:
+            state.note(job, shown, *reasons.stopped_on(job, runner))
             return
         link = self._saving.held_up_by(job) or self._results.held_up_by(job)
         why = reasons.why_unsaved(job, runner, None if has_ended else instance, link, state)

@@ -230,6 +230,11 @@ class Changes:
             for each in takewhile(is_allowed, new.trials)
         ]
         new = line.shortened(line.with_trials(new, tuple(trials)))
+        if new.trial and new.trial != record.trial:  # its controller may be long in hearing from that host
+            why = f"A trial began on {new.trial.host} while its campus could reach no broker."
+            lost = max(0.0, self._clock.wall - (new.trials[0].started_at or self._clock.wall))
+            note = Note(JobState.RESTORING, why, False, Reason.ON_TRIAL, lost, record.is_cut_off)
+            new = with_note(new, note, self._clock.wall)
         return replace(new, version=record.version + 1, draft_proposal=kept(new.draft_proposal))
 
     def _abridged(self, record: JobRecord, proposal: Proposal) -> Proposal | None:
