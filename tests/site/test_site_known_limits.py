@@ -5,12 +5,10 @@ import pytest
 from drills.chaos.layout import MIB, grid
 from tests.chaos.scripted import Pool
 from tests.site.test_site_alone import cut_off
-from tests.site.test_site_drains import drain
 from tests.site.test_site_furthest_work import reclaim
 from tests.site.test_site_open_bugs import open_bug
-from tests.site.test_site_reboots import HEAVY, new_pool, reboot, with_an_old_save
+from tests.site.test_site_reboots import new_pool, reboot, with_an_old_save
 from tidepool.broker.core.schema import Account
-from tidepool.model.fleet import CampusPlan, LabPlan
 
 
 @open_bug("11206: all of its copies are on its own campus")
@@ -44,16 +42,6 @@ def test_a_reclaimed_job_that_saves_itself_repeats_nothing():
     reclaim(first.machine)
     pool.until(lambda: pool.starts(job)[-1] is not first)
     assert pool.starts(job)[-1].began_with == first.lines
-
-
-def test_a_move_over_thin_links_repeats_only_seconds():
-    thin = tuple(LabPlan(f"north-{lab}", link=MIB) for lab in "abcd")
-    pool = Pool(grid("north", 4, 1), (CampusPlan("north", labs=thin),), imitates_snapshots=True)
-    job = pool.saved_job(HEAVY, 600, checkpoint_every=None)
-    first = pool.starts(job)[0]
-    drain(pool, first.machine.node)
-    pool.until(lambda: len(pool.starts(job)) == 2, 900)
-    assert len(first.lines) - len(pool.starts(job)[1].began_with) < 10
 
 
 @pytest.mark.parametrize("seconds", [700, 10])

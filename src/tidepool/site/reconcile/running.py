@@ -21,6 +21,7 @@ from tidepool.site.reconcile.moves import (
     Move,
     give_up_at,
     is_late_for_last_save,
+    is_long_on_its_way,
     last_save_due,
     may_stop_for,
     most_output,
@@ -204,6 +205,12 @@ class Running:
                 return
         elif job.save.capture:  # the next may always be waiting, so the move cannot begin between two
             job.run.move_after = move.saved_after
+        is_crossing = move is not None and is_at_work and is_long_on_its_way(job, state)
+        if self._saving.make_only_drafts(job, is_crossing) and move:
+            self._move_or_order_save(job, placement, runner, move)
+            if job.run.candidate and not job.changing:
+                self._saving.keep_drafts(job, placement.epoch, runner, instance)
+            return
         is_ready_to_move = move and saved and not job.save.capture and job.save.safe_at >= move.saved_after
         if job.run.candidate or job.run.leaves_for or is_ready_to_move:
             pass  # a save would undo the move, and wait for the links that it booked

@@ -138,8 +138,7 @@ class Trials:
         is_stuck = host.cut_off_since < inf and not is_from_saved and not self._can_save_origin(job, host)
         only_drafts = host.knows_lines and (is_stuck or (rival is not None and self._outwaits_cut(job, host)))
         if only_drafts != run.only_drafts:
-            run.only_drafts = only_drafts
-            self._saving.begin_again(job)
+            self._saving.make_only_drafts(job, only_drafts)
             job.greeted_by += (host,)
             state.mark(job)
         self._move(job, host, instance)

@@ -1,0 +1,94 @@
+"""A job whose last changes are slow to send stops at them, and makes drafts while its whole copy is sent."""
+
+import dataclasses
+
+import pytest
+from msgspec.structs import replace
+
+from drills.chaos.layout import MIB, grid
+from tests.chaos.scripted import Pool
+from tests.site.test_site_drains import drain
+from tests.site.test_site_furthest_work import history
+from tests.site.test_site_futile_work import north
+from tests.site.test_site_reboots import HEAVY
+from tidepool.model.fleet import CampusPlan, LabPlan
+
+
+def drained(program=HEAVY, **options):
+    thin = tuple(LabPlan(f"north-{lab}", link=MIB) for lab in "abcde")
+    pool = Pool(grid("north", 5, 1), (CampusPlan("north", labs=thin),), imitates_snapshots=True)
+    job = pool.saved_job(program, 600, checkpoint_every=None, **options)
+    [first] = pool.starts(job)
+    drain(pool, first.machine.node)
+    return pool, job, first
+
+
+def until_told_to_stop(pool, job):
+    pace = north(pool).state.jobs[job].pace
+    assert pool.run_until(lambda: pace.ordered and pace.ordered.stops_for, 600, step=0.001)
+
+
+@pytest.mark.parametrize("checkpoint", ["snapshot", "exit"])
+def test_a_move_over_thin_links_repeats_nothing(checkpoint):
+    pool, job, first = drained(checkpoint=checkpoint)
+    pool.until(lambda: len(pool.starts(job)) == 2, 900)
+    assert pool.starts(job)[1].began_with == first.lines
+    pool.finish(job)
+    moved = history(pool, job)[0]
+    assert (moved.ended, moved.cause) == ("moved off a drained host", None)
+
+
+@pytest.mark.parametrize("lost", ["next host", "controller", "broker"])
+def test_nor_if_something_else_goes_once_it_has_stopped(lost):
+    pool, job, first = drained()
+    pool.until(lambda: not first.is_executing, 900)
+    pool.run(2)
+    if lost == "next host":
+        pool.machines[north(pool).state.jobs[job].run.next_host.name].power_off()
+    else:
+        [server] = (pool.controllers if lost == "controller" else pool.brokers).values()
+        server.process.kill()
+        pool.clock.after(30, server.start)
+    pool.until(lambda: len(pool.starts(job)) == 2, 900)
+    assert pool.starts(job)[1].began_with == first.lines
+
+
+def test_a_job_whose_last_snapshot_is_declined_runs_on_under_its_time_limit():
+    pool, job, first = drained(time_limit=900.0)
+    until_told_to_stop(pool, job)
+    first.machine.declines = True
+    pool.run(100)
+    assert first.is_executing and pool.status(job).state == "running"
+    pool.until_state(job, "failed", 900)
+
+
+def test_an_old_order_stops_no_job():
+    pool, job, first = drained()
+    until_told_to_stop(pool, job)
+    first.machine.declines = True
+    pool.run(1)
+    pool.controllers["north-site"].process.kill()
+    pool.run(30)
+    first.machine.declines = False
+    pool.run(200)
+    assert first.is_executing and first.machine.agent.core._capacity.instances[job].save.proposal
+
+
+def test_a_job_makes_drafts_while_its_copy_crosses_an_uplink():
+    plans = tuple(CampusPlan(name, uplink=MIB) for name in ("north", "south"))
+    pool = Pool([*grid("north", 3, 1), *grid("south", 3, 1)], plans, imitates_snapshots=True)
+    job = pool.saved_job(replace(HEAVY, size=100 * MIB, delta_size=MIB // 16), 600, checkpoint_every=10.0)
+    [first] = pool.starts(job)
+    for machine in pool.holders(job):
+        machine.become(dataclasses.replace(machine.desktop, slots=0))
+        machine.kill()
+        machine.start()
+    pool.run(30)
+    drain(pool, first.machine.node)
+    pool.until(lambda: pool.status(job).at_risk_seconds > 60, 900)
+    view = pool.status(job)
+    assert view.draft_age_seconds is not None and view.draft_age_seconds < 20
+    pool.until(lambda: len(pool.starts(job)) == 2, 900)
+    assert len(first.lines) - len(pool.starts(job)[1].began_with) < 5
+    assert pool.starts(job)[1].machine.desktop.campus != first.machine.desktop.campus
+    pool.finish(job)
