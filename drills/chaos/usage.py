@@ -16,8 +16,8 @@ _CHARGED_STATES = (JobState.RUNNING, JobState.FINISHING)
 class Usage:
     def __init__(self, world: World) -> None:
         self._world = world
-        self._most = dict.fromkeys(USERS, 0.0)  # seconds for which the ledger had a job running
-        self._least = dict.fromkeys(USERS, 0.0)  # and the same leader then served its campus for a while
+        self._most = dict.fromkeys(USERS, 0.0)  # seconds for which a job ran, or the ledger had it so
+        self._least = dict.fromkeys(USERS, 0.0)  # the latter, while one leader long served its campus
         self._since: dict[str, tuple[object, float]] = {}  # by job: under which leader, and from when
         world.clients.spawn(self._count)
 
@@ -51,6 +51,12 @@ class Usage:
                     if now - watched[record.id][1] > STORED_WITHIN_SECONDS + 2 * STEP_SECONDS:
                         self._least[record.user] += STEP_SECONDS * self._least_share(record)
             self._since = watched
+            for job in self._at_work() - {record.id for record in running}:
+                self._most[world.oracle.records[job].user] += STEP_SECONDS
+
+    def _at_work(self) -> set[str]:
+        agents = filter(None, (machine.agent for machine in self._world.machines.values()))
+        return {each.run.job for agent in agents for each in agent.workers.values() if each.run.is_executing}
 
     def _least_share(self, record: JobRecord) -> float:
         """A job that shares cores pays for its part of them."""

@@ -71,16 +71,23 @@ def test_a_job_that_is_parked_early_in_a_cut_repeats_nothing(seconds):
     assert pool.starts(job)[1].began_with == first.lines
 
 
-@open_bug("11214: nothing is charged for a campus that no controller serves")
-def test_work_that_is_kept_from_a_long_cut_is_charged():
-    pool = Pool(grid("north", 3, 1))
-    job = pool.saved_job()
+@pytest.mark.parametrize("loses_host", [False, True])
+@pytest.mark.parametrize("south", [0, 3], ids=["alone", "with a stand-in"])
+def test_work_that_is_kept_from_a_long_cut_is_charged(south, loses_host):
+    pool = Pool([*grid("north", 4, 1), *grid("south", south, 1)])
+    job = pool.saved_job(campuses=("north",))
     cut_off(pool)
-    pool.run(600)
+    pool.run(300)
+    if loses_host:
+        pool.runner(job).power_off()
+    pool.run(300)
     pool.heal()
     pool.finish(job)
-    [usage] = pool.leader.meter.report(Account("ada", False, 1, 0), None, None).users
-    assert usage.slot_seconds > 600
+    pool.run(3)
+    report = pool.leader.meter.report(Account("ada", True, 1, 0), None, None)
+    [usage], kept = report.users, pool.oracle.records[job].ran_seconds
+    assert 570 < kept <= usage.slot_seconds + 0.01 < kept + 40
+    assert all(lab.used_slot_seconds <= lab.lent_slot_seconds for lab in report.labs)
 
 
 @pytest.mark.parametrize("is_replaced", [False, True])

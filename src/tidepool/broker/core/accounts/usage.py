@@ -12,6 +12,7 @@ from datetime import UTC, datetime
 from operator import add
 from typing import NamedTuple, TypeAlias
 
+from tidepool.broker.core.accounts.arrears import Arrears
 from tidepool.broker.core.accounts.members import Members
 from tidepool.broker.core.accounts.users import Accounts
 from tidepool.broker.core.jobs.records import Jobs
@@ -78,6 +79,8 @@ class Meter:
         self._busy_corrections: defaultdict[LabName, float] = defaultdict(float)
         self._loads: Counter[_Load] = Counter()
         self._corrections: defaultdict[_Load, float] = defaultdict(float)  # seconds, at the next charge
+        self._arrears = Arrears()
+        self._latest: dict[JobId, _Load] = {}  # of its runner or top trial
         for _, record in placed_jobs(jobs):
             self._follow(record.id, record)
 
@@ -130,9 +133,25 @@ class Meter:
         elif not (old and old[0] == record.runner.host and old[1].cores == record.needs.cores):
             if old:
                 self._count(*old, -1)
-            host = self._directory.lines[record.runner.host]
-            self._running[job] = host.name, _Load(record.user, host.campus, host.lab, record.needs.cores)
+            self._running[job] = record.runner.host, self._load_of(record, record.runner.host)
             self._count(*self._running[job], +1)
+        self._make_up(job, record)
+
+    def _load_of(self, record: JobRecord, name: HostName) -> _Load:
+        host = self._directory.lines[name]
+        return _Load(record.user, host.campus, host.lab, record.needs.cores)
+
+    def _make_up(self, job: JobId, record: JobRecord | None) -> None:
+        """Only to its user. A lab's use stays comparable with the time that it was seen to lend."""
+        load, running = self._latest.pop(job, None), self._running.get(job)
+        if running:
+            load = self._latest[job] = running[1]
+        elif record and (top := record.trial or record.runner):
+            load = self._latest[job] = self._load_of(record, top.host)
+        campus = running[1].campus if running else None
+        owed = self._arrears.settle(job, record, campus, self._clock.wall, self._uncharged())
+        if owed and load:
+            self._charge_user(month_of(self._clock.wall), load.user, load.campus, [owed, load.cores * owed])
 
     def _count(self, host: HostName, load: _Load, change: int) -> None:
         was_busy = bool(self._on_host[host])
@@ -150,7 +169,7 @@ class Meter:
         return min(self._clock.now - self._charged_at, LONGEST_CHARGE_SECONDS)
 
     def _charge(self) -> None:
-        """Nothing is known of a campus that no controller serves, so nothing is charged for it."""
+        """Nothing is known of a campus that no controller serves, so its work is charged once it is kept."""
         seconds = self._uncharged()
         self._charged_at = self._clock.now
         month = month_of(self._clock.wall)
@@ -159,6 +178,7 @@ class Meter:
                 cores = self._user_cores[user, campus]
                 self._charge_user(month, user, campus, [jobs * seconds, cores * seconds])
         for campus in self._outbox.routes:
+            self._arrears.charged(campus, seconds)
             hosts = self._directory.campuses[campus]
             for lab in sorted(hosts.labs):
                 counts = hosts.lent_hosts[lab], hosts.lent_slots[lab], self._lab_jobs[lab]
