@@ -135,6 +135,12 @@ def may_be_unheard(state: CampusState, job: Job, origin: Origin) -> bool:
     return any(host.in_touch for host in had) or not had
 
 
+def paused_holders(state: CampusState, job: Job) -> list[Host]:
+    """Those that have not long been silent, and may be about to speak."""
+    silent = (host for host in state.named(job.record.holders) if not (host.in_touch or host.is_known_gone))
+    return [host for host in silent if not state.clock.reached(host.since + LAST_CAPTURE_WAIT_SECONDS)]
+
+
 def could_be_saved_from(state: CampusState, job: Job, host: Host) -> bool:
     """Whether two labs have other hosts, and are not both erased at each boot."""
     labs = _other_labs(state, job, host)

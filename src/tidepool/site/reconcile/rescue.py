@@ -8,9 +8,9 @@ from enum import Enum, auto
 from tidepool.model.job import Cause, Ending, JobState, Outcome
 from tidepool.model.reasons import MOVED
 from tidepool.model.site_messages import Skip
-from tidepool.site.copies.facts import can_be_committed
+from tidepool.site.copies.facts import can_be_committed, lacks_base
 from tidepool.site.copies.keeper import Keeper
-from tidepool.site.copies.origins import Origin, may_be_unheard, origins_of
+from tidepool.site.copies.origins import Origin, may_be_unheard, origins_of, paused_holders
 from tidepool.site.copies.save import Capture
 from tidepool.site.fleet import Host
 from tidepool.site.job import Job, RunPhase
@@ -64,6 +64,9 @@ class Rescue:
                 restoring.enter(job, RunPhase.GRACE)
                 return True
             if not origin.is_in_reach:
+                if lacks_base(state, job) and self._awaits_holders(job, lost, origin):
+                    restoring.enter(job, RunPhase.STRANDED)
+                    return True
                 continue
             is_savable = can_be_committed(state, job, origin.capture.proposal)
             may_resume = self._may_resume(job, resumes, needs_trial=state.is_alone or not is_savable)
@@ -73,7 +76,7 @@ class Rescue:
                 return True
             if not (may_resume or is_savable or state.is_alone):
                 continue
-            could_go_back = restoring.could_go_back(job, lost) if may_resume else not state.is_alone
+            could_go_back = restoring.could_go_back(job, lost) if may_resume else self._could_end(job)
             if origin.is_worth_reaching or not could_go_back:
                 self._hold_back(job, is_so=could_go_back)
                 self._await(job, lost, origin, may_resume)
@@ -84,17 +87,36 @@ class Rescue:
         return False
 
     def saves_first(self, job: Job, lost: Host) -> bool:
-        """For a job that is not to be resumed, and cannot wait for holders. False once nothing is saved."""
+        """For a job that is not to be resumed, and waits only for paused holders. False once nothing is saved."""
         state = self._state
         for origin in () if job.run.candidate else origins_of(state, self._keeper, job, lost):
             if may_be_unheard(state, job, origin):
                 return True
             if origin.is_in_reach and origin.is_worth_reaching:
-                self._hold_back(job, is_so=True)
+                self._hold_back(job, is_so=self._could_end(job))
                 if self._saves(job, lost, origin):
                     return True
+            if origin.is_worth_reaching and self._awaits_holders(job, lost, origin):
+                return True
         self._give_up(job)
         return False
+
+    def _could_end(self, job: Job) -> bool:
+        """As far as anything but its capture goes. Only then does that hold it back."""
+        return not (self._state.is_alone or paused_holders(self._state, job))
+
+    def _awaits_holders(self, job: Job, lost: Host, origin: Origin) -> bool:
+        """They have what the capture builds on, or the only room for it."""
+        state, saved = self._state, job.record.checkpoint
+        paused = paused_holders(state, job) if state.sources(job, origin.capture.proposal.checkpoint) else []
+        if not (saved and paused):
+            return False
+        self._hold_back(job, is_so=False)
+        if lacks_base(state, job):
+            state.note(job, JobState.STRANDED, *reasons.stranded(saved, paused))
+        elif not state.detector.is_in_grace():
+            state.note(job, JobState.RESTORING, *reasons.rescuing(job, lost))
+        return True
 
     def _may_resume(self, job: Job, resumes: Resumes, *, needs_trial: bool) -> bool:
         is_wanted = resumes is Resumes.AT_ONCE or (resumes is Resumes.IF_UNSAVABLE and needs_trial)
