@@ -12,6 +12,7 @@ from tests.site.test_site_furthest_work import history
 from tests.site.test_site_futile_work import north
 from tests.site.test_site_reboots import HEAVY
 from tidepool.model.fleet import CampusPlan, LabPlan
+from tidepool.model.job import Cause
 
 
 def drained(program=HEAVY, **options):
@@ -60,6 +61,15 @@ def test_a_job_whose_last_snapshot_is_declined_runs_on_under_its_time_limit():
     pool.run(100)
     assert first.is_executing and pool.status(job).state == "running"
     pool.until_state(job, "failed", 900)
+
+
+def test_no_job_is_stopped_for_a_host_that_cannot_make_a_candidate():
+    pool, _, first = drained()
+    for machine in pool.machines.values():
+        machine.trouble = None if machine is first.machine else Cause.HOST_FAULT
+        machine.has_been_broken = True
+    pool.run(600)
+    assert first.is_executing
 
 
 def test_an_old_order_stops_no_job():

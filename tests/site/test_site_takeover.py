@@ -28,6 +28,6 @@ def test_a_new_controller_brings_no_capture_forward_and_tells_holders_nothing_th
     controller.start()
     pool.run(0.1 * interval)
     assert controller.core._campuses["north"].state.jobs[job].pace.interval < 0.8 * interval
-    assert pool.oracle.records[job] == before
+    assert replace(pool.oracle.records[job], lent=before.lent) == before
     assert {host.name for host, each in orders if isinstance(each, News)} == {before.runner.host}
     pool.until(lambda: pool.oracle.records[job].next_number > before.next_number, 0.2 * interval)

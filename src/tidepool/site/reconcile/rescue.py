@@ -87,7 +87,7 @@ class Rescue:
         return False
 
     def saves_first(self, job: Job, lost: Host) -> bool:
-        """For a job that is not to be resumed, and waits only for paused holders. False once nothing is saved."""
+        """For a job that is not to be resumed, and awaits only paused holders. False if nothing is saved."""
         state = self._state
         for origin in () if job.run.candidate else origins_of(state, self._keeper, job, lost):
             if may_be_unheard(state, job, origin):

@@ -14,7 +14,7 @@ from tidepool.site.fleet import Host
 from tidepool.site.job import Job, RunPhase
 from tidepool.site.links.results import Results
 from tidepool.site.reconcile import reasons, requests
-from tidepool.site.reconcile.candidates import Candidates
+from tidepool.site.reconcile.candidates import DISCARD_SECONDS, Candidates
 from tidepool.site.reconcile.departures import Departures
 from tidepool.site.reconcile.moves import (
     DATING_SECONDS,
@@ -23,12 +23,11 @@ from tidepool.site.reconcile.moves import (
     is_late_for_last_save,
     is_long_on_its_way,
     last_save_due,
-    may_stop_for,
     most_output,
     move_from_cut_off,
     move_from_shared_host,
     move_from_small_host,
-    needs_newer_save,
+    needs_newer_capture,
     stops_soon,
     wanted_move,
 )
@@ -196,7 +195,7 @@ class Running:
         if move and self.departures.holds_back(job):
             move = None
         elif move and job.run.move_after is None:
-            job.run.set_out_at = state.clock.now
+            job.run.set_out(state.clock.now)
         if move is None:
             self._candidates.abandon(job)
         elif move.is_forced:
@@ -264,10 +263,11 @@ class Running:
     def _move_or_order_save(self, job: Job, placement: Placement, runner: Host, move: Move | None) -> None:
         """A move is a save at once, and then a restore from it, or from a last capture if it has got old."""
         state, run, saved = self._state, job.run, job.record.saved
-        if move and job.save.safe_at >= move.saved_after and needs_newer_save(job, runner, state):
+        if move and job.save.safe_at >= move.saved_after and needs_newer_capture(job, runner, state):
             self._candidates.await_newer_save(job)
             move = move._replace(saved_after=state.clock.now - DATING_SECONDS)
-            run.stops_after = move.saved_after
+            if run.stops_for is run.move_target and run.stops_after is None:
+                run.stops_after = move.saved_after
             state.mark(job)
         run.move_after = move.saved_after if move else last_save_due(job, runner, state)
         if not move and is_late_for_last_save(job, runner, state) and self._saving.save_draft(job, runner):
@@ -282,7 +282,13 @@ class Running:
             run.stay_until = state.clock.now + max(job.pace.interval, state.tuning.stay_seconds)
             state.mark(job)
         self._restoring.enter(job, RunPhase.RUNNING if run.move_after is None else RunPhase.MOVING)
-        stops = run.move_after == run.stops_after and may_stop_for(job, run.move_target, state)
+        target = run.move_target
+        stops = target is not None and target is run.stops_for and run.move_after == run.stops_after
+        if move and target and stops and (job.instance_on(target) or state.health.avoids(job, target)):
+            if not state.clock.reached(move.saved_after + state.tuning.recheck_seconds):
+                state.clock.again_in(DISCARD_SECONDS)  # it is clearing that candidate away
+                return
+            stops = False
         self._saving.order_next(
             job,
             placement.epoch,
