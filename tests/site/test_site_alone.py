@@ -10,9 +10,11 @@ from drills.chaos.layout import grid
 from tests.chaos.scripted import Pool
 from tests.site.test_site_drafts import record
 from tidepool.host.core.events import Lending, Probed
-from tidepool.model.job import Placement, Trial
+from tidepool.model.host_messages import SealedCapture
+from tidepool.model.job import Checkpoint, JobRecord, JobState, Output, Placement, Proposal, Trial
 from tidepool.model.line import with_trials
-from tidepool.site.seals import sealed
+from tidepool.model.spec import Resources
+from tidepool.site.seals import opened_capture, sealed, sealed_capture
 
 
 def cut_off(pool, campus="north"):
@@ -272,3 +274,12 @@ def test_a_capture_that_carried_output_is_saved_though_the_end_took_that_to_the_
     pool.run(5)
     del pool.barriers.rates[runner.node]
     pool.until_state(job, "failed", 300)
+
+
+def test_a_capture_is_recalled_only_under_its_own_job_s_seal():
+    proposal = Proposal(Checkpoint(1, 2, "root"), Output(), (), 1, 1, 0.0, 5.0)
+    shown = sealed_capture("7", proposal, 9.0, "key")
+    line = sealed(JobRecord("7", "ada", 1, JobState.RUNNING, Resources()), "key")
+    assert opened_capture(shown, "7", "key") == (proposal, 9.0)
+    assert opened_capture(shown, "8", "key") is opened_capture(shown, "7", "another") is None
+    assert opened_capture(SealedCapture(line.encoded, line.mac), "7", "key") is None

@@ -6,7 +6,7 @@ from drills.chaos.layout import grid
 from tests.chaos.scripted import Pool
 from tests.site.test_site_drains import drain
 from tests.site.test_site_furthest_work import reclaim
-from tests.site.test_site_reboots import HEAVY
+from tests.site.test_site_reboots import HEAVY, reboot
 from tidepool.host.core import events
 from tidepool.model.job import Cause, Outcome
 
@@ -76,4 +76,21 @@ def test_at_its_time_limit_on_a_drained_host_whose_new_controller_loses_the_brok
     pool.run(255)
     pool.heal()
     pool.until_state(job, "failed", 300)
+    assert unsaved_steps(pool, job, first) <= 16
+
+
+def test_a_failure_waits_for_the_rebooting_host_that_has_parked_its_last_capture():
+    pool, job, first = started(time_limit=150.0)
+    others = [each for each in pool.machines.values() if each is not first.machine]
+    for machine in others:
+        machine.kill()
+    pool.run(10)
+    pool.cut([*pool.controllers], [*pool.brokers])
+    pool.run(40)
+    reboot(pool, first.machine, 100.0)
+    pool.until(lambda: first.machine.agent is None)
+    pool.heal()
+    for machine in others:
+        machine.start()
+    pool.until_state(job, "failed", 400)
     assert unsaved_steps(pool, job, first) <= 16

@@ -7,7 +7,7 @@ from drills.chaos.layout import grid
 from tests.chaos.mutants import on_the_wire
 from tests.chaos.scripted import Pool
 from tidepool.host.core import events
-from tidepool.model.job import JobState
+from tidepool.model.job import Cause, JobState, Outcome
 from tidepool.model.site_messages import Assign, Change, Claim, Note
 
 
@@ -74,3 +74,13 @@ def test_a_remark_on_an_earlier_version_changes_nothing():
     late = Change(job, record.version - 1, Note(JobState.STRANDED, "It is late.", is_remark=True))
     pool.call(lambda core: core.sites._changes.apply("north", late))
     assert pool.leader.storage.record(job) == record
+
+
+def test_a_stopped_job_s_host_is_told_that_there_are_no_holders():
+    pool = Pool(grid("north", 2, 1), imitates_snapshots=True)
+    job = pool.submit(checkpoint_every=600.0)
+    pool.run(100)
+    [first] = pool.starts(job)
+    first.mishap = "it passed its limit"
+    first.machine.agent.tell(events.PassedLimit(job, first.ticket, Outcome(Cause.DISK_LIMIT, used=10**12)))
+    pool.until_state(job, "held", 60)
