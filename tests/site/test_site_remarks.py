@@ -6,8 +6,9 @@ from msgspec.structs import replace
 from drills.chaos.layout import grid
 from tests.chaos.mutants import on_the_wire
 from tests.chaos.scripted import Pool
+from tests.site.test_site_futile_work import north
 from tidepool.host.core import events
-from tidepool.model.job import Cause, JobState, Outcome
+from tidepool.model.job import JobState
 from tidepool.model.site_messages import Assign, Change, Claim, Note
 
 
@@ -76,11 +77,10 @@ def test_a_remark_on_an_earlier_version_changes_nothing():
     assert pool.leader.storage.record(job) == record
 
 
-def test_a_stopped_job_s_host_is_told_that_there_are_no_holders():
-    pool = Pool(grid("north", 2, 1), imitates_snapshots=True)
-    job = pool.submit(checkpoint_every=600.0)
-    pool.run(100)
-    [first] = pool.starts(job)
-    first.mishap = "it passed its limit"
-    first.machine.agent.tell(events.PassedLimit(job, first.ticket, Outcome(Cause.DISK_LIMIT, used=10**12)))
-    pool.until_state(job, "held", 60)
+def test_that_there_are_no_holders_is_no_mere_remark_since_a_stopped_job_s_host_acts_on_it():
+    pool = Pool(grid("north", 3, 1))
+    job = pool.saved_job(checkpoint_every=100.0)
+    pool.holders(job)[0].kill()
+    pool.until(lambda: pool.status(job).reason_code == "no_second_lab", 200)
+    pool.run(0.1)
+    assert north(pool).state.jobs[job].ledger.reason_code == "no_second_lab"
