@@ -81,16 +81,8 @@ def test_at_its_time_limit_on_a_drained_host_whose_new_controller_loses_the_brok
 
 def test_a_failure_waits_for_the_rebooting_host_that_has_parked_its_last_capture():
     pool, job, first = started(time_limit=150.0)
-    others = [each for each in pool.machines.values() if each is not first.machine]
-    for machine in others:
-        machine.kill()
-    pool.run(10)
-    pool.cut([*pool.controllers], [*pool.brokers])
+    pause_holders(pool, job, 120)
     pool.run(40)
-    reboot(pool, first.machine, 100.0)
-    pool.until(lambda: first.machine.agent is None)
-    pool.heal()
-    for machine in others:
-        machine.start()
+    reboot(pool, first.machine, 200.0)
     pool.until_state(job, "failed", 400)
     assert unsaved_steps(pool, job, first) <= 16
