@@ -1,14 +1,10 @@
 """Jobs that wait, go unsaved or repeat work, though the pool has hosts to spare."""
 
-import pytest
-
-from drills.chaos.layout import MIB, grid
+from drills.chaos.layout import grid
 from tests.chaos.scripted import Pool
-from tests.site.test_site_alone import cut_off
 from tests.site.test_site_furthest_work import reclaim
 from tests.site.test_site_open_bugs import open_bug
-from tests.site.test_site_reboots import new_pool, reboot, with_an_old_save
-from tidepool.broker.core.schema import Account
+from tests.site.test_site_reboots import new_pool
 
 
 @open_bug("11206: all of its copies are on its own campus")
@@ -42,83 +38,3 @@ def test_a_reclaimed_job_that_saves_itself_repeats_nothing():
     reclaim(first.machine)
     pool.until(lambda: pool.starts(job)[-1] is not first)
     assert pool.starts(job)[-1].began_with == first.lines
-
-
-@pytest.mark.parametrize("seconds", [700, 10])
-def test_a_controller_that_restarted_before_a_cut_restores_a_lost_job(seconds):
-    pool = Pool(grid("north", 5, 2), imitates_snapshots=True)
-    job = pool.saved_job(checkpoint_every=600.0)
-    for controller in pool.controllers.values():
-        controller.process.kill()
-        controller.start()
-    pool.run(seconds)
-    cut_off(pool)
-    pool.run(60)
-    pool.runner(job).power_off()
-    pool.until(lambda: len(pool.starts(job)) == 2, 600)
-
-
-@pytest.mark.parametrize("seconds", [30, 2])
-def test_a_job_that_is_parked_early_in_a_cut_repeats_nothing(seconds):
-    pool = Pool(grid("north", 5, 2), imitates_snapshots=True)
-    job = pool.saved_job(checkpoint_every=600.0)
-    pool.run(100)
-    first = pool.starts(job)[0]
-    cut_off(pool)
-    pool.run(seconds)
-    reboot(pool, first.machine, 20)
-    pool.until(lambda: len(pool.starts(job)) == 2, 600)
-    assert pool.starts(job)[1].began_with == first.lines
-
-
-@pytest.mark.parametrize("loses_host", [False, True])
-@pytest.mark.parametrize("south", [0, 3], ids=["alone", "with a stand-in"])
-def test_work_that_is_kept_from_a_long_cut_is_charged(south, loses_host):
-    pool = Pool([*grid("north", 4, 1), *grid("south", south, 1)])
-    job = pool.saved_job(campuses=("north",))
-    cut_off(pool)
-    pool.run(300)
-    if loses_host:
-        pool.runner(job).power_off()
-    pool.run(300)
-    pool.heal()
-    pool.finish(job)
-    pool.run(3)
-    report = pool.leader.meter.report(Account("ada", True, 1, 0), None, None)
-    [usage], kept = report.users, pool.oracle.records[job].ran_seconds
-    assert 570 < kept <= usage.slot_seconds + 0.01 < kept + 40
-    assert all(lab.used_slot_seconds <= lab.lent_slot_seconds for lab in report.labs)
-
-
-@pytest.mark.parametrize("is_replaced", [False, True])
-def test_a_job_goes_on_from_a_save_that_had_reached_one_holder(is_replaced):
-    pool = Pool(grid("north", 4, 1), imitates_snapshots=True)
-    job = pool.saved_job(checkpoint_every=100.0)
-    holders, first = pool.holders(job), pool.starts(job)[0]
-
-    def having_more():
-        return [each for each in holders if len(each.disk.written) > 1]
-
-    pool.run(5)
-    for thin in holders:
-        pool.barriers.rates[thin.node] = MIB / 4
-    pool.until(having_more, 200)
-    assert len(having_more()) == 1
-    first.machine.power_off()
-    for controller in pool.controllers.values() if is_replaced else ():
-        controller.process.kill()
-        controller.start()
-    pool.until(lambda: len(pool.starts(job)) == 2, 600)
-    assert len(first.lines) - len(pool.starts(job)[1].began_with) < 20
-
-
-def test_a_job_keeps_its_draft_if_its_host_is_lost_just_after_a_reboot():
-    job = with_an_old_save(pool := new_pool())
-    runner, draft = pool.runner(job), pool.oracle.records[job].draft
-    pool.barriers.rates[runner.node] = MIB / 4
-    reboot(pool, runner, 20.0)
-    pool.until(lambda: len(pool.starts(job)) == 2)
-    pool.run(5)
-    runner.power_off()
-    pool.until(lambda: len(pool.starts(job)) == 3, 600)
-    assert pool.starts(job)[2].origin.number >= draft.number

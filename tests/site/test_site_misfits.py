@@ -113,6 +113,19 @@ def test_and_when_the_other_has_queued_a_yet_smaller_job():
     assert ada >= 7
 
 
+def test_room_is_gathered_for_a_large_job_though_the_one_before_it_has_just_taken_an_empty_host():
+    pool = Pool((*large_hosts(2), *STORES))
+    pool.call(lambda core: core.accounts.set_user(UserRequest("ada", shares=20)))
+    large, small = SubmitRequest(LONG.spec(cores=4, array=2)), SubmitRequest(LONG.spec())
+    pool.call(lambda core: core.admission.submit("bob", small))
+    pool.run(5)
+    _, later = pool.call(
+        lambda core: (core.admission.submit("ada", large), core.admission.submit("bob", small))
+    )
+    pool.run(20)
+    assert pool.leader.reports.status("bob", later.id).state == "queued"
+
+
 def test_a_user_whose_jobs_are_large_gets_no_more_than_her_share():
     ada, bob = contest(1, cores=4)
     assert min(4 * ada, bob) >= 14  # of 36 cores

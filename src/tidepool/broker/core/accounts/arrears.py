@@ -14,6 +14,7 @@ from tidepool.model.line import saved_seconds
 @dataclass(slots=True)
 class _Paid:
     seconds: float  # of the job's running time, up to its latest change
+    began: float  # on the wall clock, had it run without a break. No host's word is believed beyond that.
     campus: CampusName | None = None  # on which it has been charged since
     since: float = 0.0  # by that campus's clock
 
@@ -40,9 +41,11 @@ class Arrears:
         kept = max(saved_seconds(record), record.ran_seconds)
         if paid is None:  # an earlier leader may have charged all of its unsaved time
             safe_at = max(record.started_at or 0.0, record.saved.captured_at if record.saved else 0.0)
-            paid = _Paid(kept + max(0.0, wall - safe_at))
+            seconds = kept + max(0.0, wall - safe_at)
+            paid = _Paid(seconds, wall - seconds)
+        kept = min(kept, wall - paid.began)
         seconds = paid.seconds + (self._clocks[paid.campus] + pending - paid.since if paid.campus else 0.0)
         if has_instance:
             since = self._clocks[campus] + pending if campus else 0.0
-            self._paid[job] = _Paid(max(seconds, kept), campus, since)
+            self._paid[job] = _Paid(max(seconds, kept), paid.began, campus, since)
         return max(0.0, kept - seconds)

@@ -197,7 +197,9 @@ class Dispatcher:
         def may_fit(demand: Demand) -> bool:
             return len(self._queue.passed_over) < FEW_MISFITS or places.may_have_room(demand)
 
-        overtaking = Overtaking(self._queue, self._directory, self.reservations, self._open_to, may_fit)
+        overtaking = Overtaking(
+            self._queue, self._directory, self.reservations, self._open_to, may_fit, places.has_room
+        )
         turns = self._queue.turns(
             lambda each: may_fit(each) and self._best_place(each, places) is not None,
             partial(self._defers, places, overtaking),
@@ -371,8 +373,11 @@ class _Places:
         return False
 
     def is_ready(self, place: Place) -> bool:
-        room = self._room(place.host)
-        return room is not None and place.host not in self._unripe and place.demand.fits_but_for_disk(room)
+        return place.host not in self._unripe and self.has_room(place.host, place.demand)
+
+    def has_room(self, host: HostName, demand: Demand) -> bool:
+        room = self._room(host)
+        return room is not None and demand.fits_but_for_disk(room)
 
     def take(self, place: Place) -> None:
         if room := self._room(place.host):

@@ -10,7 +10,7 @@ from functools import partial
 from tidepool.broker.core.placement.directory import Demand, Directory
 from tidepool.broker.core.placement.reservations import Claimant, Reservations
 from tidepool.model.fleet import Offer
-from tidepool.model.ids import CampusName, UserName
+from tidepool.model.ids import CampusName, HostName, UserName
 from tidepool.policy.fair_share import FairQueue
 
 MOST_RESERVING = 8  # users in a round, since each has every host compared
@@ -26,12 +26,14 @@ class Overtaking:
         reservations: Reservations,
         open_to: Callable[[Demand], list[CampusName]],
         may_fit: Callable[[Demand], bool],
+        has_room: Callable[[HostName, Demand], bool],
     ) -> None:
         self._queue = queue
         self._directory = directory
         self._reservations = reservations
         self._open_to = open_to
         self._may_fit = may_fit
+        self._has_room = has_room  # beside the jobs that are on their way there
         self._users: defaultdict[Demand, set[UserName]] = defaultdict(set)
         # Those that lack only room, by their user and the offers on which they could gather it.
         self._claims: dict[tuple[UserName, frozenset[Offer]], deque[Demand]] = {}
@@ -70,7 +72,8 @@ class Overtaking:
             self._sorted += 1
             campuses = [self._directory.campuses[campus] for campus in self._open_to(demand)]
             offers = frozenset(offer for hosts in campuses for offer in hosts.free if demand.met_by(offer))
-            rooms = (room for hosts in campuses for room in hosts.hosts_for(demand))
+            shown = (host for hosts in campuses for host, _ in hosts.hosts_for(demand))
+            rooms = (host for host in shown if self._has_room(host, demand))
             if offers and not (self._may_fit(demand) and next(rooms, None)):
                 self._claims.setdefault((user, offers), deque()).append(demand)
 

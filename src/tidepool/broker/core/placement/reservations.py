@@ -143,6 +143,7 @@ class Reservations:
             for offer, rooms in self._directory.campuses[campus].free.items()
             if demand.met_by(offer)
             for host, room in rooms.items()
+            if not demand.fits_but_for_disk(room)  # or a job is on its way there
             if not alike[host] or alike[host] < _most_on(demand.needs, offer)
         ]
         yield from (host for _, host in sorted(waits))
