@@ -20,8 +20,6 @@ Two testers recorded clients under faults on the fixed code, in 15 runs, three o
 
 Seen once, and not traced:
 
-- A job at its time limit lost its last capture, after a controller's restart, an outage of the brokers and a drain of its host.
-- A job past `max_disk`, with both holders paused, stayed `restoring` until they returned, and then dropped its capture.
 - The script of 10313 stood for ten minutes in one of three runs, after it had killed the broker under `strace`. No restored broker had started, and whether the restore or the script stood is not known.
 - A second broker was killed seconds after the first had returned, and the pool served nothing for over a minute.
 

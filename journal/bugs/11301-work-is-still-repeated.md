@@ -1,6 +1,6 @@
 # 11301: some work is still repeated with no reason
 
-State: open in two of its four kinds. It costs time, and no answer.
+State: fixed. It cost time, and no answer.
 
 **Found by** [the account of work](../accounting-for-work.md), with `python -m drills.chaos --long-jobs`. On 0.6.0, 21 of 200 seeds broke rule 17. On ffeccf1d, 4 of seeds 2000 to 2239 did, and 3 of 141007000 to 141007119.
 
@@ -21,18 +21,32 @@ In seeds 2151, 141007042, 141007074, 157007046, 157007070 and 157007105 a campus
 
 The account now puts off its objections to such a start, and raises them if that instance goes before the trial does. `tests/chaos/test_lost_work.py` shows that it does.
 
-## Open: a capture that only a replaced controller knew
+## Fixed: a capture that only a replaced controller knew
 
 In seed 2133 one holder has a save in progress, when the runner loses power and the controller is replaced. The holder has the pages, but only those two had the proposal, with its output and receipts. The job goes back one save.
 In seed 157007030 a host parks its job and reboots while its controller is paused. The next controller never hears that it is to come back, and starts a trial from the save.
 At 8aa0e697, `--seeds 159307015 --long-jobs` is of this kind too: the next controller restores checkpoint 4 on a host that has 5. The other 383 seeds of that run passed, 48 in each of eight modes.
 
-Naming each such capture as a draft would cost a write for each save. Sending the proposal with each copy would cost none, but it would have to be sealed, or a holder could forge a checkpoint. Neither was built.
+**Fix.** Each `Transfer` of an unsaved capture gives its target the proposal, sealed with the campus's key, and the target lists that with its copy. A controller opens those only for a job that it has lost. Naming each such capture as a draft would have cost a write for each save.
 
-## Open: a parked capture outlives the peer's draft
+**Cost.** Each such order and report is longer by a proposal. A host keeps the seal only in memory, and one of 0.6.0 keeps none.
+
+## Fixed: a parked capture outlives the peer's draft
 
 In seed 157047021 a job resumes on its own host after a reboot, and that host loses power 20 s later, before its origin has reached a holder. Naming the parked capture as the draft had outlived the one on a peer, so the job goes back to its save.
 
-A line keeps one draft for each instance, and a trial descends only from that. Keeping the earlier one until the origin has left its host needs a second in the record, which hosts of 0.6.0 would delete all the same. It was not built.
+**Fix.** A record already has room for a second capture: `skipped`, which uses up its number and leaves the draft alone. If another host has the draft, a claim now names the trial's origin so, and the trial carries its proposal. A parked capture that waits for a slot is not named at all until another host has it.
+The same holds for any origin, parked or not. A paused trial is awaited for the work that the earlier draft lacks, and not only for its own.
 
-**Tests.** Two expected failures in `tests/site/test_site_known_limits.py`.
+**Wrong guess.** That this needed a new field, which hosts of 0.6.0 would ignore and delete the draft. They read `draft`, which now stays.
+
+**Cost.** The peer keeps the earlier draft until the next save.
+
+**Checks that changed.** The fault simulation let a trial descend only from a `draft`, and now also from a `skipped` that the record names. Three tests of a trial that has the only copy of much work now destroy the peer's draft first, as it had survived.
+
+**Tests.** `tests/site/test_site_second_faults.py`, and the seals in `tests/site/test_site_alone.py`. Seed 159307015 passes.
+
+## A start beside a host that is off
+
+`--seeds 161000073 --long-jobs` fails before and after these fixes. A host shuts down with no time of return. No other host can take its last capture, as they are off or full, so it leaves with that on its disk.
+Ten seconds later a holder returns, and a trial starts from the save. That gives way if the host is back before it is adopted. The account wants 180 s of waiting for any host that left in good order, and the manual promises that only for a reboot. Neither was changed.
