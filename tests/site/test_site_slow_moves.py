@@ -13,11 +13,16 @@ from tests.site.test_site_futile_work import north
 from tests.site.test_site_reboots import HEAVY
 from tidepool.model.fleet import CampusPlan, LabPlan
 from tidepool.model.job import Cause
+from tidepool.model.views import ReleaseRequest
+
+
+def thin_pool():
+    thin = tuple(LabPlan(f"north-{lab}", link=MIB) for lab in "abcde")
+    return Pool(grid("north", 5, 1), (CampusPlan("north", labs=thin),), imitates_snapshots=True)
 
 
 def drained(program=HEAVY, **options):
-    thin = tuple(LabPlan(f"north-{lab}", link=MIB) for lab in "abcde")
-    pool = Pool(grid("north", 5, 1), (CampusPlan("north", labs=thin),), imitates_snapshots=True)
+    pool = thin_pool()
     job = pool.saved_job(program, 600, checkpoint_every=None, **options)
     [first] = pool.starts(job)
     drain(pool, first.machine.node)
@@ -101,4 +106,22 @@ def test_a_job_makes_drafts_while_its_copy_crosses_an_uplink():
     pool.until(lambda: len(pool.starts(job)) == 2, 900)
     assert len(first.lines) - len(pool.starts(job)[1].began_with) < 5
     assert pool.starts(job)[1].machine.desktop.campus != first.machine.desktop.campus
+    pool.finish(job)
+
+
+@pytest.mark.parametrize(
+    ("seconds", "is_released_early"), [(5, False), (30, False), (200, False), (200, True)]
+)
+def test_a_hold_over_thin_links_repeats_nothing_either(seconds, is_released_early):
+    job = (pool := thin_pool()).submit(HEAVY, checkpoint_every=None)
+    pool.run(seconds)
+    [first] = pool.starts(job)
+    pool.call(lambda core: core.control.save("ada", job, then_hold=True))
+    if is_released_early:
+        pool.until(lambda: not first.is_executing, 600)
+    else:
+        pool.until_state(job, "held", 600)
+    pool.call(lambda core: core.control.release("ada", job, ReleaseRequest()))
+    pool.until(lambda: len(pool.starts(job)) == 2, 600)
+    assert pool.starts(job)[1].began_with == first.lines
     pool.finish(job)

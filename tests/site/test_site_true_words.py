@@ -1,10 +1,12 @@
 """`status` and `history` say what has become of a job as soon as the pool knows."""
 
-from drills.chaos.layout import MIB, grid
-from tests.chaos.scripted import Pool
+from msgspec.structs import replace
+
+from drills.chaos.layout import MIB, Desktop, grid
+from tests.chaos.scripted import LONG, Pool
 from tests.site.test_site_alone import cut_off
 from tests.site.test_site_furthest_work import history, reclaim
-from tests.site.test_site_reboots import HEAVY
+from tests.site.test_site_reboots import HEAVY, reboot
 from tidepool.model.fleet import CampusPlan, LabPlan
 from tidepool.model.job import Cause, Outcome
 
@@ -49,3 +51,15 @@ def test_history_says_that_a_trial_failed_and_not_that_it_was_lost():
     trial.machine.agent.workers[trial.ticket].signal(Outcome(Cause.EXITED, 3))
     pool.until(lambda: history(pool, job)[1].ended)
     assert "did not succeed" in history(pool, job)[1].ended
+
+
+def test_a_parked_job_is_not_shown_as_running_while_its_host_waits_for_another():
+    pool = Pool((Desktop("h", "north", "lab", 2),), imitates_snapshots=True)
+    job, _ = pool.submit(checkpoint_every=3600.0), pool.submit(replace(LONG, safe_every=0), checkpoint="exit")
+    pool.run(100)
+    [first] = pool.starts(job)
+    reboot(pool, first.machine)
+    pool.run(15)
+    view = pool.status(job)
+    assert first.machine.agent and not first.is_executing
+    assert view.state == "restoring" and abs(view.at_risk_seconds - len(first.lines)) < 5

@@ -367,7 +367,7 @@ class Due(Message, frozen=True, omit_defaults=True):
     most_output: int = 0  # if set, so much waiting output brings it forward
     # A peer has this draft, so the runner may free its pages, and hold only what changes after it.
     builds_on: Checkpoint | None = None
-    # If set, the job is moving for this reason. Its instance ends with the capture, if that is made soon.
+    # If set, why the job is to move or be held. Its instance ends with the capture, if that is made soon.
     stops_for: str = ""
 
 

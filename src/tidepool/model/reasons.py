@@ -8,7 +8,7 @@ from enum import StrEnum
 
 GAVE_ITS_SLOT = "moved to give its slot to a job that had lost its host"  # how an instance ended
 LEFT_SHARED_HOST = "moved to a slot of its own"  # likewise
-MOVED = "moved"  # the `detail_code` of an instance that was stopped at the last capture of a move
+ON_ORDER = "on_order"  # the `detail_code` of an instance that was stopped at a capture, for a move or a hold
 
 
 class Reason(StrEnum):

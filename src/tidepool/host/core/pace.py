@@ -46,7 +46,7 @@ class Pace:
         return self._due is not None and self._due.whole and self._due.number >= number
 
     def stops_for(self, number: int, now: float) -> str:
-        """Why that capture is to be the last, if it is. After long, the move may have been called off."""
+        """Why that capture is to be the last, if it is. After long, its reason may have gone."""
         is_ordered = self._due is not None and self._due.number == number
         return self._due.stops_for if self._due and is_ordered and now < self._due_at + RECENT_SECONDS else ""
 

@@ -4,8 +4,8 @@
 |------------|------------------------------------|--------------------|-----------------------------------|
 | `Move`     | It is better off elsewhere.        | its instance ends  | a fresh capture is saved          |
 | `Deadline` | It has a time limit.               | the limit          | its end has been handed in        |
-| `Stop`     | A size limit, a reclaim, a slow    | its last capture   | that is safe, or the controller   |
-|            | move, or the agent's own stop      |                    | is left to rescue it              |
+| `Stop`     | A size limit, a reclaim, an order, | its last capture   | that is safe, or the controller   |
+|            | or the agent's own stop            |                    | is left to rescue it              |
 
 Each cause makes a `Stop`. They merge field by field, so their order cannot matter, and `LastSave` follows the
 one that results. It sets a move and the time limit aside.
@@ -80,7 +80,7 @@ class Move:
 class Why(IntEnum):
     """The highest names the instance's end."""
 
-    MOVE = auto()  # another host is ready for its last changes. If the capture fails, it runs on.
+    ORDER = auto()  # for a hold or a slow move. If the capture fails, it runs on.
     RECLAIM = auto()
     LEAVING = auto()
     ROOM = auto()  # it needs more than this host can give it
@@ -98,7 +98,7 @@ class Stop:
 
     @property
     def awaits_save(self) -> bool:
-        """For a reclaim or a move, the instance ends as soon as it is captured, and that is rescued."""
+        """For a reclaim or an order, the instance ends as soon as it is captured, and that is rescued."""
         return self.why > Why.RECLAIM
 
     @property

@@ -108,6 +108,8 @@ def _allowances(job: Job, lost: Host) -> tuple[float, float]:
         return LAST_CAPTURE_WAIT_SECONDS, LAST_CAPTURE_WAIT_SECONDS
     instance = holding.instance if holding else None
     is_reclaimed = instance and instance.stays_stopped and instance.ending
+    if is_reclaimed and (job.record.pending_hold or job.to_be_held):  # so no restore waits for it
+        return LAST_CAPTURE_WAIT_SECONDS, LAST_CAPTURE_WAIT_SECONDS
     if job.is_halted_on(lost) or (is_reclaimed and is_reclaimed.outcome.cause is Cause.LOST):
         return RECLAIMED_COPY_SECONDS, LAST_CAPTURE_WAIT_SECONDS
     return 0.0, 0.0

@@ -142,7 +142,7 @@ def stopped_on(job: Job, runner: Host) -> Why:
 
 
 def rescuing(job: Job, lost: Host) -> Why:
-    if job.is_halted_on(lost):
+    if job.is_halted_on(lost) or (job.record.pending_hold and lost.in_touch):
         return stopped_on(job, lost)
     return Reason.RESCUING, f"Its work since the last save is being rescued from {lost.lab.name}."
 

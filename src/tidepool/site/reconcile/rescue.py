@@ -6,7 +6,7 @@
 from enum import Enum, auto
 
 from tidepool.model.job import Cause, Ending, JobState, Outcome
-from tidepool.model.reasons import MOVED
+from tidepool.model.reasons import ON_ORDER
 from tidepool.model.site_messages import Skip
 from tidepool.site.copies.facts import can_be_committed, lacks_base
 from tidepool.site.copies.keeper import Keeper
@@ -37,7 +37,7 @@ def resumes_after(job: Job, ending: Ending | None) -> Resumes:
     outcome = ending.outcome if ending else Outcome(Cause.LOST)
     if outcome.cause not in OF_HOSTS and not job.trial:
         return Resumes.NEVER
-    is_plain = outcome.cause is Cause.LOST and outcome.detail_code in ("", MOVED) and not outcome.footprint
+    is_plain = outcome.cause is Cause.LOST and outcome.detail_code in ("", ON_ORDER) and not outcome.footprint
     return Resumes.AT_ONCE if is_plain and not job.record.pending_hold else Resumes.IF_UNSAVABLE
 
 

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from tidepool.model.host_messages import InstanceReport
 from tidepool.model.job import Checkpoint, JobState
-from tidepool.model.reasons import LEFT_SHARED_HOST, MOVED, Reason
+from tidepool.model.reasons import LEFT_SHARED_HOST, ON_ORDER, Reason
 from tidepool.model.site_messages import Claim, HandBack, Hold
 from tidepool.policy.freshness import RECENT_SECONDS
 from tidepool.site.copies.facts import has_draft_beyond
@@ -261,7 +261,7 @@ class Restoring:
         outcome = last.ending.outcome if last and last.ending else None
         if old and not why:
             why = job.run.left_for or (outcome and outcome.detail) or reasons.fate_of(old, job)
-        if outcome and outcome.detail_code == MOVED:
+        if outcome and outcome.detail_code == ON_ORDER:
             outcome = None  # no host was lost
         claim = Claim(
             host.name, ready.ticket, ready.origin, on_trial, ran, why, outcome, expires_at=expires_at

@@ -55,7 +55,12 @@ class Returns:
         is_alive = runner.in_touch and instance is not None and instance.ending is None
         self._keep_draft(job)
         if runner.in_touch and runner.is_leaving and instance and (is_alive or left_behind(job, instance)):
-            return self._sees_off(job, runner, instance)
+            is_held_up = self._sees_off(job, runner, instance)
+            has_ended = instance.phase is Phase.FINISHING or (instance.ending and instance.ending.output)
+            if is_held_up and instance.stays_stopped and not has_ended:
+                why = f"It has been stopped on {runner.name}, which is restarting."
+                self._state.note(job, JobState.RESTORING, Reason.HOST_RESTARTS, why)
+            return is_held_up
         ending = instance.ending if instance else None
         if is_alive or (
             ending and ending.output and (ending.outcome.is_success or not parked_on(job, runner))

@@ -141,7 +141,7 @@ class Changes:
         for job, author in borrow.authors.items():
             if (found := self._jobs.find(job)) and looked_after_by(old := found[1]) == campus:
                 new = line.lending_to(old, author)
-                if not (old.state in FINAL_STATES or is_oversized(new)):
+                if not (old.state in (JobState.HELD, *FINAL_STATES) or is_oversized(new)):
                     self._outbox.boundary()
                     self._jobs.put(found[0], old, new)
 

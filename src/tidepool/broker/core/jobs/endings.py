@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from tidepool.model.growth import size_passed
 from tidepool.model.ids import HostName
 from tidepool.model.job import Cause, Ending, JobRecord, Outcome, ResourceUse
-from tidepool.model.reasons import MOVED, Reason
+from tidepool.model.reasons import ON_ORDER, Reason
 from tidepool.model.site_messages import End
 from tidepool.model.units import format_duration, format_size
 
@@ -125,7 +125,9 @@ def _words(outcome: Outcome, record: JobRecord) -> str:
             return "was killed"
         case Cause.CANNOT_START:
             return "could not start"
-        case Cause.LOST if outcome.detail_code in (MOVED, Reason.RESIZED):
+        case Cause.LOST if outcome.detail_code == ON_ORDER:
+            return "was stopped"
+        case Cause.LOST if outcome.detail_code == Reason.RESIZED:
             return "was moved"
         case Cause.LOST if outcome.signal_after or outcome.footprint:
             return "was started again"
