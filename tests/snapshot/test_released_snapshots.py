@@ -23,6 +23,7 @@ FIRST_WITH_SNAPSHOTS = (0, 5)
 RELEASES = {  # the commit of each
     "0.5.0": "4a366ebd1f41e26c9fb48ee3cd167239833677d1",
     "0.5.1": "7b7da0f584dfd3e42bbee929f4915e4bb31e8864",
+    "0.6.0": "1bfa6f5efd0148486ab9f7e585d4c3a3a63a557d",
 }
 
 
@@ -49,7 +50,8 @@ def test_a_releases_snapshot_is_restored_and_saved_again(release, tmp_path):
     subprocess.run(["tar", "-x"], input=files, cwd=tmp_path, check=True)
     with host_of(tmp_path) as old, host_of(ROOT) as new:
         assert not new.platform.lacks(old.platform)
-        assert old.platform.lacks(new.platform)  # it would ignore the record of locks in doubt
+        if release.startswith("0.5"):  # it would ignore the record of locks in doubt
+            assert old.platform.lacks(new.platform)
         troubles = {name: travel(job, [old, old, new, new]) for name, job in JOBS.items()}
     assert {name: trouble for name, trouble in troubles.items() if trouble[0]} == {}
 
