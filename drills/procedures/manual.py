@@ -10,6 +10,7 @@ from random import Random
 
 from drills.procedures.machines import CAMPUSES, LABS, Machines
 from drills.procedures.users import Users
+from drills.real.answers import WrongAnswer
 from tidepool.node.version import OLDEST_PEER
 
 RELEASES = {
@@ -18,11 +19,13 @@ RELEASES = {
     "0.4.0": "e6ae0a1",
     "0.5.0": "4a366ebd",
     "0.5.1": "7b7da0f5",
+    "0.6.0": "1bfa6f5e",
 }
 SITES = [f"{campus}-site" for campus in CAMPUSES]
 HOSTS = [f"{lab}-host1" for labs in LABS.values() for lab in labs]
 TIMED = "backups"
 NEEDS_RECOVERY = "No controller knows of them all"
+MAY_BE_CANCELLED = "this job may have been cancelled since"
 MAY_HAVE_JOINED = "a host that has joined since may have a later save"
 MAY_HAVE_SAVED = "a host that has been off since may have a later save"
 
@@ -203,13 +206,15 @@ def restore(
         if needs_recovery := NEEDS_RECOVERY in health["state"]:
             pool.step("broker", "recover", folder)
         pool.wait_for_brokers()
-        awaits_hosts = twice or not pool.killed.isdisjoint(SITES)  # and the readers' host is off
-        if needs_recovery or is_too_old or awaits_hosts:  # the manual then has users release their jobs
-            excuse = MAY_HAVE_JOINED if is_too_old else MAY_HAVE_SAVED
+        has_lost_a_controller = is_too_old or not pool.killed.isdisjoint(SITES)
+        if needs_recovery and not has_lost_a_controller:
+            raise WrongAnswer(f"every controller kept running, and yet: {health['state']}")
+        if has_lost_a_controller:  # and the readers' host is off, so the manual has users release their jobs
+            excuse = MAY_BE_CANCELLED if needs_recovery else MAY_HAVE_JOINED if is_too_old else MAY_HAVE_SAVED
             for job in json.loads(pool.step("status", "--state", "held", "--json")):
-                if needs_recovery or excuse in job["reason"]:  # any other hold is judged at the end
+                if excuse in job["reason"]:  # any other hold is judged at the end
                     pool.step("release", job["id"])
-            pool.insist(pool.backlog.release)
+            pool.insist(partial(pool.backlog.release, excuse))
         pool.wait_for_brokers()
         add_brokers(pool, 2)
     if pool.old is not pool.new and not is_too_old:
@@ -309,11 +314,10 @@ PROCEDURES = {
     "shut-out": Procedure(shut_out, 3),
 }
 for release, commit in RELEASES.items():
-    follow = partial(restore, salvages=True, is_too_old=release != OLDEST_PEER)
+    is_too_old = list(RELEASES).index(release) < list(RELEASES).index(OLDEST_PEER)
+    follow = partial(restore, salvages=True, is_too_old=is_too_old)
     PROCEDURES[f"restore-{release}"] = Procedure(follow, 3, commit)
-    PROCEDURES[f"upgrade-{release}"] = Procedure(
-        upgrade if release == OLDEST_PEER else upgrade_stopped, 3, commit
-    )
+    PROCEDURES[f"upgrade-{release}"] = Procedure(upgrade_stopped if is_too_old else upgrade, 3, commit)
 
 # They take any three brokers, leave three, and may lose nothing.
 PAIRED = (

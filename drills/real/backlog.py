@@ -96,12 +96,14 @@ class Backlog:
         if last["resumed_from"] <= before["saved_checkpoint"]:
             raise WrongAnswer(f"job {job} went back to its save, though it had a draft")
 
-    def release(self) -> None:
+    def release(self, excuse: str) -> None:
+        """The jobs that are held with those words."""
         if not self._outputs:
             return
         self._file.write_text(self._admins[1]("token", "user", _USER))
-        if held := self._new.json("status", "--all", "--state", "held"):
-            self._new("release", *(job["id"] for job in held))
+        held = self._new.json("status", "--all", "--state", "held")
+        if excused := [job["id"] for job in held if excuse in job["reason"]]:
+            self._new("release", *excused)
 
     def _submit(self, *arguments: str) -> str:
         return self._old("submit", *_SMALL, *arguments).strip()

@@ -31,4 +31,10 @@ Joins then count towards the 4,000 withdrawals that are kept. The test is `test_
 **Brokers of 0.5.0 logged no joins,** so a roll of hosts from their time may be short. A leader now marks the ledger while every broker logs them. Without that mark, jobs that would wait for every host wait for their owners.
 That costs a `release` after a restore of an older backup, if a controller was lost or restarted too. The test is `test_jobs_go_on_by_themselves_only_if_the_lost_ledger_logged_who_joined`.
 
+**A second restore** held every job too, since the controllers' stamps were of a later era than the backup. The review now counts from the era that a controller has served.
+The opposite mistake was there as well: with a backup of the restored pool, nothing was held, though no controller had listed the jobs that a late folder brought back. So a restore now waits for hosts if it merges unfinished jobs of another era.
+The test is `test_a_second_restore_waits_for_hosts_only_if_it_brings_back_a_job_that_may_have_saved`.
+
+**No fix is possible for the rest.** In the expected failure, the restored ledger, the controllers and every host that is on have the same bytes whether or not the job ran and was saved on the two that are off. To start it would break P2 in one of those cases.
+
 **Still open.** Jobs that stay held while any host is off are an expected failure in `tests/broker_core/test_core_known_limits.py`.

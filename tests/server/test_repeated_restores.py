@@ -651,3 +651,26 @@ def test_a_dataset_that_a_rehearsal_removed_stays_shared_if_the_pool_ran_on(brok
     pool.flush()
     assert not pool.core.trust.is_grave and listed(pool, "ada")
     assert bool(listed(pool, "bob")) == (end == "the pool ran on")
+
+
+@pytest.mark.parametrize("is_backed_up_again", [False, True])
+@pytest.mark.parametrize("brings_a_job", [False, True])
+def test_a_second_restore_waits_for_hosts_only_if_it_brings_back_a_job_that_may_have_saved(
+    broker, tmp_path, brings_a_job, is_backed_up_again
+):
+    pool = Pool()
+    jobs = [pool.submit()]
+    backup = back_up(pool, broker, tmp_path / "backup")
+    pool.core.accounts.set_user(UserRequest("carol"))
+    jobs += [pool.submit() for _ in range(brings_a_job)]
+    late = keep_ledger(pool, tmp_path / "late")
+    restore(pool, backup, tmp_path / "first", is_served=True)
+    first, stamp = keep_ledger(pool, tmp_path / "first"), pool.core.stamp()
+    if is_backed_up_again:
+        backup = back_up(pool, broker, tmp_path / "later")
+    asyncio.run(restore_backup(backup, tmp_path / "second", [first, late]))
+    review_with_controllers(pool, tmp_path / "second", stamp)
+    pool.core.trust.hear_administrator(None, 0)
+    pool.flush()
+    assert not pool.core.trust.is_grave
+    assert {pool.record(job).state for job in jobs} == {"held" if brings_a_job else "queued"}

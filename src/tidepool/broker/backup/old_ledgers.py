@@ -82,6 +82,7 @@ class Rolled:
     rehearsals: list[Path] = field(default_factory=list)  # of which nothing counts
     unsure: dict[str, float] = field(default_factory=dict)  # as in `Review`
     has_a_disks_word: bool = False  # some broker's own ledger has all of the backup
+    has_unlisted_jobs: bool = False  # unfinished ones, that no controller has had since another restore
 
 
 async def roll_forward(taken: Backup, folders: Sequence[Path], scratch: Path) -> Rolled:
@@ -182,6 +183,9 @@ def _join(rolled: Rolled, other: OldLedger, backup: list[Record]) -> None:
     if other.may_be_a_rehearsal:
         settings = {key: row for key, row in settings.items() if not key.startswith(Table.DATASET.key(""))}
     rolled.records = _written(merged, settings)
+    if LedgerRows(ours).floors() != LedgerRows(theirs).floors() and not awaits_a_controller(theirs):
+        here, there = StoredJobs(LedgerRows(ours)), StoredJobs(LedgerRows(merged))
+        rolled.has_unlisted_jobs |= not all(map(there.is_over, {*there.numbers()} - {*here.numbers()}))
     if left := left + jobs_left:
         rolled.warnings.append(
             f"These were changed both in {other.folder} and in the pool that went on without it, whose "

@@ -7,8 +7,6 @@ Its withdrawals of jobs and datasets wait for the controllers, which may know. S
 from pathlib import Path
 
 from msgspec import json
-from msgspec.msgpack import encode
-from msgspec.structs import replace
 
 from tidepool.broker.core.jobs.archive import rows_in
 from tidepool.broker.core.jobs.stored_jobs import StoredJobs
@@ -62,14 +60,6 @@ def warning_about(folder: Path, withdrawn: list[str]) -> str:
         "the jobs that were cancelled there are held, and the datasets that were withdrawn there stay so: "
         f"{', '.join([*jobs, *sorted(datasets)])}."
     )
-
-
-def with_unsure_withdrawals(records: list[Record], withdrawn: dict[str, float]) -> list[Record]:
-    """For the review of a ledger that has just been recovered."""
-    doubt = LedgerRows(records).row(Table.DOUBT, ONLY, Doubt)
-    assert doubt and doubt.review
-    review = replace(doubt.review, unsure=doubt.review.unsure | withdrawn)
-    return list((dict(records) | {Table.DOUBT.key(ONLY): encode(replace(doubt, review=review))}).items())
 
 
 def _own_revocations(rows: LedgerRows) -> dict[str, Revocation]:

@@ -32,13 +32,13 @@ from tidepool.broker.backup.old_folders import (
     opened_vault,
     readable_vaults,
 )
-from tidepool.broker.backup.old_ledgers import roll_forward
-from tidepool.broker.backup.rehearsals import with_unsure_withdrawals
+from tidepool.broker.backup.old_ledgers import Rolled, roll_forward
+from tidepool.broker.backup.rehearsals import awaits_a_controller
 from tidepool.broker.backup.summary import Summary, summarise
 from tidepool.broker.core import recover
 from tidepool.broker.core.recovery.acceptance import LOST, NUMBERS_PER_ERA
 from tidepool.broker.core.recovery.trust import review_of
-from tidepool.broker.core.schema import ONLY, Halt, Inputs, LedgerRows, SkippedNumbers, Table
+from tidepool.broker.core.schema import ONLY, Doubt, Halt, Inputs, LedgerRows, SkippedNumbers, Table
 from tidepool.broker.ledger.checksum import last_term_was_checked, position, with_checksum
 from tidepool.broker.ledger.interface import Record
 from tidepool.broker.ledger.sqlite import create
@@ -144,7 +144,7 @@ async def _restore(
     used = max(rolled.used_sequence, labelled, source.restored_sequence())
     records = _with_its_broker(rolled.records, backup, has_new_key=keys.secret != backup.pool_keys.secret)
     records = _with_skip(_recovered(records, others, used, backup.records))
-    records = with_unsure_withdrawals(records, rolled.unsure)
+    records = _with_doubts_of(rolled, records)
     source.note_restored(LedgerRows(records).floors().sequence)
 
     summary = await _read_whole(source, backup, inventory, copy_to=vault)
@@ -322,7 +322,10 @@ async def _require_stopped(broker: Member) -> None:
 def _recovered(
     records: list[Record], retired: list[Member], used_sequence: int, backup: list[Record] | None = None
 ) -> list[Record]:
-    """`backup` is what `records` were rolled forward from. Only its last write has surely been heard of."""
+    """`backup` is what `records` were rolled forward from. Its last write has surely been heard of.
+
+    So has the beginning of a later era, if a controller has served it.
+    """
     backup, earlier = backup or records, LedgerRows(records).row(Table.HALT, ONLY, Halt)
     used_sequence = max(used_sequence, earlier.shown_sequence if earlier else 0)
     ledger: dict[str, bytes | None] = dict(records)
@@ -331,8 +334,21 @@ def _recovered(
     halt = (Table.HALT.key(ONLY), msgspec.msgpack.encode(Halt(used_sequence, "It was restored.")))
     for writes in recover([*records, halt]):
         ledger.update(writes)
-    ledger.update(review_of(records, is_logged=last_term_was_checked(backup), seen=position(backup)))
+    served_in = 0 if awaits_a_controller(records) else LedgerRows(records).floors().sequence
+    seen = max(position(backup), served_in)
+    ledger.update(review_of(records, is_logged=last_term_was_checked(backup), seen=seen))
     return [(key, value) for key, value in ledger.items() if value is not None]
+
+
+def _with_doubts_of(rolled: Rolled, records: list[Record]) -> list[Record]:
+    """For the review of a ledger that has just been recovered."""
+    doubt = LedgerRows(records).row(Table.DOUBT, ONLY, Doubt)
+    assert doubt and doubt.review
+    review = replace(doubt.review, unsure=doubt.review.unsure | rolled.unsure)
+    if rolled.has_unlisted_jobs:
+        review = replace(review, lacks_saves=True, lacks_lists=True)
+    row = msgspec.msgpack.encode(replace(doubt, review=review))
+    return list((dict(records) | {Table.DOUBT.key(ONLY): row}).items())
 
 
 def _with_new_token(
