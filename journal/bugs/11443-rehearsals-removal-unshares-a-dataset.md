@@ -12,6 +12,5 @@ State: fixed.
 A further restore takes over the list of a review that has not ended. It had dropped that, unless it read the rehearsal's folder too.
 
 **Cost.** If a real restore's folder is left out, and the pool runs on without it, a dataset that was withdrawn there stays shared when that folder is read later. The restore names it.
-A dataset that a rehearsal put again still comes along as it was put, like its other new things.
 
 **Test.** `test_a_dataset_that_a_rehearsal_removed_stays_shared_if_the_pool_ran_on` in `tests/server/test_repeated_restores.py`.

@@ -13,4 +13,4 @@ If the parent's end is lost, the job keeps its save and waits for the parent aga
 
 **Found on the way.** The recovery that follows a restore's merge made such a waiting job `restoring`, so it would have gone on before its parent. It stays queued.
 
-**Tests.** The last three of `tests/server/test_ledger_without_its_vault.py`.
+**Tests.** Those of twins in `tests/server/test_ledger_without_its_vault.py`.

@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from tests.broker_core.harness import SIGNER, Pool, commit
 from tests.server import test_repeated_restores
-from tests.server.test_repeated_restores import keep_ledger, restore
+from tests.server.test_repeated_restores import FILES, dataset, keep_ledger, restore
 from tests.server.test_restore import back_up
 from tidepool.broker.core import recover
 from tidepool.broker.vault.disk import Disk
@@ -71,9 +71,8 @@ def test_it_gives_back_ends_holds_and_settings_and_the_rest_when_its_file_turns_
     assert "Part of the ledger" in warning and pool.core.accounts.authenticate("later").group == "Lab"
     states = [pool.record(each).state for each in (before, known, torn, running, held, child)]
     assert states == ["succeeded", "succeeded", "held", "queued", "queued", "held"]
-    namespace = Namespace.of_ledger_file(name)
-    Disk(tmp_path / "far/data/vault").put(namespace, namespace.upload[0], blob)
-    restore(pool, backup, tmp_path / "again", keep_ledger(pool, tmp_path / "new"), old, tmp_path / "far")
+    far = turn_up(tmp_path, name, blob)
+    restore(pool, backup, tmp_path / "again", keep_ledger(pool, tmp_path / "new"), old, far)
     assert [pool.record(each).state for each in (gone, torn)] == ["succeeded"] * 2
 
 
@@ -155,3 +154,53 @@ def test_nor_does_one_whose_record_names_what_the_backup_lacks(broker, tmp_path,
         pool.connect("north", "south")
         pool.wait(15)
     assert restored_without_a_twin(pool, backup, tmp_path, job).state == "restoring"
+
+
+def turn_up(tmp_path, name, blob):
+    namespace = Namespace.of_ledger_file(name)
+    Disk(tmp_path / "far/data/vault").put(namespace, namespace.upload[0], blob)
+    return tmp_path / "far"
+
+
+@pytest.mark.parametrize("of", ["a dataset", "a job"])
+def test_an_upload_whose_row_was_in_the_lost_file_is_named_and_comes_back_with_it(broker, tmp_path, of):
+    pool = Pool()
+    backup = back_up(pool, broker, tmp_path / "backup")
+    dataset(pool, Disk(tmp_path / "far/data/vault"), "genome")
+    if of == "a job":
+        pool.submit(inputs=FILES)
+        pool.core.datasets.remove("ada", "genome")
+    file = freeze(pool, "inputs/")
+    old = keep_ledger(pool, tmp_path / "old")
+    summary = restore(pool, backup, tmp_path / "new", old, is_served=True)
+    assert "No folder has yet given back 1 upload or kept checkpoint of ada." in summary.warnings
+    olds = keep_ledger(pool, tmp_path / "new"), old, turn_up(tmp_path, *file)
+    assert not restore(pool, backup, tmp_path / "again", *olds).warnings
+    assert pool.core.storage.has_inputs("ada", FILES)
+
+
+@pytest.mark.parametrize("is_backed_up_again", [False, True])
+def test_a_twin_does_not_keep_the_rest_from_coming_back(broker, tmp_path, is_backed_up_again):
+    pool = Pool()
+    child = pool.submit(after=(parent := pool.running(),))
+    backup = back_up(pool, broker, tmp_path / "backup")
+    assert not pool.end(parent, output=Output(), receipts=())
+    assert pool.open("north", 1) == [child] and not pool.claim(child, "north-a1")
+    save_output(pool, child)
+    pool.core.control.cancel("ada", child)
+    gone = ended(pool)
+    tables = ("job", "submission", "history")
+    file = freeze(pool, *(f"{table}/{job}" for table in tables for job in (parent, gone)))
+    old = keep_ledger(pool, tmp_path / "old")
+    restore(pool, backup, tmp_path / "new", old, is_served=True)
+    assert any(key.startswith("twin/") for key in pool.ledger)
+    pool.report("north", "north-a1")
+    pool.open("north", 1)
+    assert not pool.claim(parent, "north-a1") and not pool.end(parent, output=Output(), receipts=())
+    shown = pool.record(parent)
+    olds = keep_ledger(pool, tmp_path / "new"), old, turn_up(tmp_path, *file)
+    if is_backed_up_again:
+        backup = back_up(pool, broker, tmp_path / "later")
+    restore(pool, backup, tmp_path / "again", *olds)
+    assert pool.record(gone) and pool.record(gone).state == "succeeded"
+    assert pool.record(parent) == shown

@@ -674,3 +674,23 @@ def test_a_second_restore_waits_for_hosts_only_if_it_brings_back_a_job_that_may_
     pool.flush()
     assert not pool.core.trust.is_grave
     assert {pool.record(job).state for job in jobs} == {"held" if brings_a_job else "queued"}
+
+
+@pytest.mark.parametrize("is_same", [False, True])
+def test_a_dataset_that_a_rehearsal_put_again_stays_as_it_was(broker, tmp_path, is_same):
+    pool = Pool()
+    for user in ("ada", "bob"):
+        pool.core.accounts.set_user(UserRequest(user, group="Lab"))
+    dataset(pool, vault := Disk(tmp_path / "vault"), "genome")
+    put(pool, "ada", "genome", FILES, group="Lab")
+    pool.flush()
+    backup = back_up(pool, broker, tmp_path / "backup")
+    shutil.copytree(vault.directory, backup.vault)
+    restore(pool, backup, tmp_path / "spare")
+    pool.core.datasets.remove("ada", "genome")
+    put(pool, "ada", "genome", FILES if is_same else Bundle("2" * 64, 0))
+    summary = restore(pool, backup, tmp_path / "new", keep_ledger(pool, tmp_path / "spare"))
+    real, *others = listed(pool, "ada")
+    assert (real.name, real.bundle.digest, real.group, real.is_lost) == ("genome", DIGEST, "Lab", False)
+    assert [each.bundle.digest for each in others] == ["2" * 64] * (not is_same)
+    assert all(f"ada/genome as {each.name}." in " ".join(summary.warnings) for each in others)

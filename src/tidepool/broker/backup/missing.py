@@ -48,7 +48,7 @@ async def account_for_files(
 async def _take_back(records: list[Record], reader: Reader, backup: Backup) -> tuple[list[Record], list[str]]:
     """Also warns of what is still lost."""
     rows, ledger, inventory = LedgerRows(records), dict(records), Inventory(records, backup.pool_keys)
-    lost_uploads, lost_results, found = set[tuple[UserName, Digest]](), [], []
+    lost_uploads, lost_results, found = inventory.core.storage.unknown_uploads(), [], []
     for name, inputs in rows.rows(Table.INPUTS, Inputs):
         user, digest = name.partition("/")[0], inputs.bundle.digest
         if not inputs.whole and inventory.core.storage.is_in_use(user, digest):

@@ -32,6 +32,7 @@ from tidepool.broker.backup.rehearsals import (
     may_be_a_rehearsal,
     unsure_in,
     warning_about,
+    without_replacements,
     without_withdrawals,
 )
 from tidepool.broker.core.accounts.storage import LOST_JOBS
@@ -39,7 +40,7 @@ from tidepool.broker.core.jobs.records import SUBMISSION_COUNTER
 from tidepool.broker.core.jobs.stored_jobs import StoredJobs
 from tidepool.broker.core.recovery.acceptance import LOST
 from tidepool.broker.core.recovery.merging import merge
-from tidepool.broker.core.schema import LedgerRows, SkippedNumbers, Submission, Sweep, Table
+from tidepool.broker.core.schema import ONLY, LedgerRows, SkippedNumbers, Submission, Sweep, Table
 from tidepool.broker.ledger import cold
 from tidepool.broker.ledger.checksum import position, terms
 from tidepool.broker.ledger.interface import Record, Writes
@@ -163,7 +164,12 @@ def _without_unsure(rolled: Rolled, other: OldLedger) -> list[Record]:
 def _join(rolled: Rolled, other: OldLedger, backup: list[Record]) -> None:
     ours, theirs = rolled.records, other.records
     if other.may_be_a_rehearsal:
-        theirs = _without_unsure(rolled, other)
+        theirs, names = without_replacements(_without_unsure(rolled, other), ours)
+        if names:
+            rolled.warnings.append(
+                f"These datasets were replaced in {other.folder}, which may be from a rehearsal. Each stays "
+                f"as it was, and the new one is kept beside it: {', '.join(names)}."
+            )
     if other.is_partial:
         rolled.owed += _logged_in(theirs, Table.REVOCATION)
         rolled.warnings.append(
@@ -235,7 +241,10 @@ def _merged(ours: list[Record], theirs: list[Record], its_name: str, is_heir: bo
             if (key := Table.SKIPPED.key(counter + each.removeprefix(name))) not in ledger:
                 lost[key] = last
     theirs = without_outdated_datasets(ours, theirs)
-    return _written(ours, *merge([*ours, *lost.items()], theirs, its_name, is_heir=is_heir))
+    unvouched = (Table.UNVOUCHED.key(ONLY), encode(True))  # so twins leave room for a later folder's ids
+    merged = _written(ours, *merge([*ours, *lost.items(), unvouched], theirs, its_name, is_heir=is_heir))
+    last = max(_last_id(ours), _last_id(theirs))
+    return _written(merged, SkippedNumbers(rows).add(LOST_JOBS, last, _last_id(merged)))
 
 
 def _last_id(records: list[Record]) -> int:

@@ -7,10 +7,12 @@ Its withdrawals of jobs and datasets wait for the controllers, which may know. S
 from pathlib import Path
 
 from msgspec import json
+from msgspec.msgpack import encode
 
 from tidepool.broker.core.jobs.archive import rows_in
 from tidepool.broker.core.jobs.stored_jobs import StoredJobs
 from tidepool.broker.core.recovery import cancellations
+from tidepool.broker.core.recovery.merged_datasets import renamed
 from tidepool.broker.core.schema import ONLY, Appointment, Dataset, Doubt, LedgerRows, Table
 from tidepool.broker.ledger.interface import Record
 from tidepool.model.ids import JobId, submission_of
@@ -44,6 +46,20 @@ def without_withdrawals(records: list[Record], ours: list[Record]) -> tuple[list
     for key in (*jobs, *datasets, *(Table.SUBMISSION.key(str(number)) for number in numbers)):
         ledger.pop(key, None)
     return list(ledger.items()), [*jobs.values(), *datasets.values()]
+
+
+def without_replacements(records: list[Record], ours: list[Record]) -> tuple[list[Record], list[str]]:
+    """The datasets that it has put in the place of ours get other names, which are returned too."""
+    rows, here, ledger, names = LedgerRows(records), LedgerRows(ours), dict(records), []
+    for name, new in rows.rows(Table.DATASET, Dataset):
+        old = here.row(Table.DATASET, name, Dataset)
+        if old and old.number != new.number > rows.floors().version:
+            del ledger[new.key]
+            if new.bundle != old.bundle:
+                aside = renamed(new)
+                ledger[aside.key] = encode(aside)
+                names.append(f"{name} as {aside.name}")
+    return list(ledger.items()), names
 
 
 def unsure_in(records: list[Record]) -> dict[str, float]:

@@ -292,6 +292,11 @@ class Storage:
     def is_in_use(self, user: UserName, digest: Digest) -> bool:
         return bool(self._inputs[user, digest].is_default or self._jobs.portfolios[user].inputs[digest])
 
+    def unknown_uploads(self) -> set[tuple[UserName, Digest]]:
+        """That jobs or datasets name, if those came from a ledger that had lost some rows."""
+        portfolios = self._jobs.portfolios.items()
+        return {(user, digest) for user, each in portfolios for digest in +each.inputs} - self._inputs.keys()
+
     def was_revived(self, number: int) -> bool:
         return f"{REVIVED}/{number}" in self._merged
 

@@ -5,6 +5,7 @@ from collections.abc import Container, Sequence
 
 from msgspec import Struct, field
 
+from tidepool.broker.core.jobs.rerun_index import RerunIndex
 from tidepool.broker.core.jobs.tally import Tally
 from tidepool.broker.core.jobs.task_sets import TaskSet, from_bitmap, listed, set_of
 from tidepool.broker.core.placement.directory import Demand
@@ -126,6 +127,7 @@ class Family(Struct, eq=False, gc=False):
     active: int = 0  # jobs that have left the queue, and are neither held nor over
     stuck: int = 0  # records that are held, and not by their owner
     progress: Progress | None = None
+    rerun_index: RerunIndex | None = None
 
     @classmethod
     def of(cls, number: int, submission: Submission) -> "Family":

@@ -12,6 +12,7 @@ from typing import NamedTuple
 
 from tidepool.broker.core.jobs.family import Family
 from tidepool.broker.core.jobs.records import Jobs
+from tidepool.broker.core.jobs.rerun_index import LARGE_RERUN
 from tidepool.broker.core.jobs.task_sets import TaskSet, listed, lowest
 from tidepool.model.ids import JobId, submission_of, task_of
 from tidepool.model.job import FINAL_STATES, JobState
@@ -20,7 +21,6 @@ from tidepool.model.spec import Bundle
 
 UNSUCCESSFUL = (JobState.FAILED, JobState.CANCELLED)
 _UNFINISHED = frozenset(JobState) - FINAL_STATES
-_LARGE_RERUN = 1_000
 
 
 class _Standing(NamedTuple):
@@ -44,11 +44,11 @@ class Parent:
         self._first = first
         self._reruns: defaultdict[int, list[int]] = defaultdict(list)  # by task
         self._large_reruns: list[int] = []  # which are asked, since to list their tasks would take too long
-        self._runs = jobs.with_reruns(first, self.shares_tasks_with) if first else []
+        self._runs = jobs.with_reruns(first, self.shares_tasks_with, _only_task(self)) if first else []
         self._runs[1:] = sorted(self._runs[1:], key=lambda run: run.number)
         for run in self._runs[1:]:
             self.numbers.append(run.number)
-            if self.is_array and len(run.tasks) > _LARGE_RERUN:
+            if self.is_array and len(run.tasks) > LARGE_RERUN:
                 self._large_reruns.append(run.number)
             else:
                 for task in self.tasks_in(run):

@@ -15,6 +15,7 @@ from tidepool.broker.core.jobs.archive import Archive
 from tidepool.broker.core.jobs.family import REST, Family, Volume, queue_place, stored_bytes
 from tidepool.broker.core.jobs.history import Histories
 from tidepool.broker.core.jobs.long_changes import LongChanges
+from tidepool.broker.core.jobs.rerun_index import RerunIndex
 from tidepool.broker.core.jobs.throttle import Throttle
 from tidepool.broker.core.jobs.transitions import (
     CANCELLED_BY_OWNER,
@@ -129,15 +130,23 @@ class Jobs:
         return self._family(str(number))
 
     def with_reruns(
-        self, family: Family, counts: Callable[[Family], object] = lambda run: True
+        self, family: Family, counts: Callable[[Family], object] = lambda run: True, task: int | None = None
     ) -> list[Family]:
-        """It, its reruns that count, theirs, and so on."""
+        """It, its reruns that count, theirs, and so on. If only those of one `task` count, it is quicker."""
         runs, seen = [family], {family.number}
         for run in runs:
-            new = [number for number in run.submission.reruns if number not in seen]
+            new = [number for number in self._reruns_of(run, task) if number not in seen]
             seen.update(new)
             runs += filter(counts, filter(None, map(self.family, new)))
         return runs
+
+    def _reruns_of(self, run: Family, task: int | None) -> Sequence[int]:
+        if task is None or not (run.is_array and run.submission.reruns):
+            return run.submission.reruns
+        index = run.rerun_index = run.rerun_index or RerunIndex()
+        return index.candidates(
+            run.submission.reruns, task, lambda n: x.tasks if (x := self.family(n)) else ()
+        )
 
     def state_of(self, number: int, task: int) -> JobState | None:
         """None if it was removed. It opens no volume."""

@@ -53,7 +53,7 @@ def merged_datasets(
             words.append(replace(new, group="", campuses=()))
         new = reduce(Dataset.tightened, words, new)
         if sharers.get((new.group, new.name), new.owner) != new.owner:
-            kept = [_renamed(new)]
+            kept = [renamed(new)]
             if old and old.bundle == new.bundle:
                 kept.append(replace(old, campuses=old.campuses or new.campuses))
         else:
@@ -77,11 +77,11 @@ def _both(ours: Dataset, theirs: Dataset) -> list[Dataset]:
     """Neither was put in place of the other. The later has the name."""
     later, earlier = (theirs, ours) if theirs.at > ours.at else (ours, theirs)
     if later.bundle != earlier.bundle:
-        return [later, _renamed(earlier.tightened(later))]
+        return [later, renamed(earlier.tightened(later))]
     return [replace(later, campuses=later.campuses or earlier.campuses)]
 
 
-def _renamed(dataset: Dataset) -> Dataset:
+def renamed(dataset: Dataset) -> Dataset:
     return replace(dataset, name=f"{dataset.name[:40]}-{dataset.number}")
 
 

@@ -27,6 +27,7 @@ from tidepool.broker.core.recovery.merged_datasets import merged_datasets
 from tidepool.broker.core.schema import (
     LEAST_SKIP,
     Account,
+    Dataset,
     Inputs,
     Kept,
     LedgerRows,
@@ -120,6 +121,7 @@ class _Merger:
             yield {key: page}
         yield from merged_datasets(self._ours, self._theirs, self._skipped, self._revive, _claim)
         lost = [each for each in self._their_jobs.numbers() if self._skipped.has(SUBMISSION_COUNTER, each)]
+        yield from self._late_uploads()
         yield from self._links_to_reruns(set(lost))
         for table in (Table.NOTICE, Table.LOST_RESULTS):
             for key, row in self._theirs.raw(table).items():
@@ -136,6 +138,21 @@ class _Merger:
                 revocation
             ):
                 yield {Table.OWED.key(name): _encode(revocation)} | _claim(REVOCATION_COUNTER, int(name))
+
+    def _late_uploads(self) -> Iterator[Writes]:
+        """Of the datasets and jobs that came back earlier, from a ledger that lacked those rows."""
+        uploads = {(each.bundle, each.owner) for _, each in self._ours.rows(Table.DATASET, Dataset)}
+        for counter, _, number in (name.partition("/") for name in self._ours.raw(Table.MERGED)):
+            if counter == SUBMISSION_COUNTER and (submission := self._our_jobs.submission(int(number))):
+                uploads.update(submission.uploads.items())
+        for bundle, owner in sorted(uploads, key=lambda each: (each[0].digest, each[1])):
+            if f"{owner}/{bundle.digest}" not in self._ours.raw(Table.INPUTS):
+                yield self._upload(owner, bundle) or {}
+        for job in sorted(self._theirs.raw(Table.KEPT).keys() - self._ours.raw(Table.KEPT).keys()):
+            if f"{SUBMISSION_COUNTER}/{submission_of(job)}" in self._ours.raw(Table.MERGED):
+                record, other = (each.record(job) for each in (self._our_jobs, self._their_jobs))
+                if record and other and record.checkpoint == other.checkpoint:
+                    yield self._kept(other, job)
 
     def _links_to_reruns(self, lost: set[int]) -> Iterator[Writes]:
         """A job that both ledgers knew lists the reruns that come back, since those stand for it."""

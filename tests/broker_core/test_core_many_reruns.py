@@ -1,0 +1,27 @@
+"""A parent costs a look at its own reruns, and not at those of its array's other jobs (rule 21)."""
+
+from tests.broker_core.harness import Pool
+from tidepool.broker.core.jobs.family import Family
+from tidepool.broker.core.jobs.parents import Parent
+from tidepool.model.views import RerunRequest
+
+JOBS = 100
+
+
+def test_many_parents_of_one_array_do_not_each_look_at_all_its_reruns(monkeypatch):
+    pool, looks, has = Pool(), [], Family.has
+    pool.checking = False
+    pool.core.control.cancel("ada", array := pool.submit(array=JOBS))
+    names = tuple(f"{array}.{task}" for task in range(JOBS))
+    reruns = [pool.core.admission.rerun("ada", name, RerunRequest()).id for name in names[1:]]
+    monkeypatch.setattr(Family, "has", lambda *arguments: looks.append(1) or has(*arguments))
+    child = pool.submit(after=names)
+    assert len(looks) < 10 * JOBS and pool.status(child).state == "held"
+    reruns.insert(0, pool.core.admission.rerun("ada", names[0], RerunRequest()).id)
+    pool.flush()
+    assert pool.status(child).state == "queued"
+    pool.core.control.cancel("ada", reruns[5])
+    pool.core.control.remove("ada", reruns[5].partition(".")[0])
+    reruns[5] = pool.core.admission.rerun("ada", names[5], RerunRequest()).id
+    for name, rerun in zip(names, reruns, strict=True):
+        assert Parent(pool.core._jobs, name).numbers == [int(array), int(rerun.partition(".")[0])]
