@@ -1,4 +1,4 @@
-"""A parent costs a look at its own reruns, and not at those of its array's other jobs (rule 21)."""
+"""No step's work is its parents times their reruns, or times their children (rule 21)."""
 
 from tests.broker_core.harness import Pool
 from tidepool.broker.core.jobs.family import Family
@@ -25,3 +25,17 @@ def test_many_parents_of_one_array_do_not_each_look_at_all_its_reruns(monkeypatc
     reruns[5] = pool.core.admission.rerun("ada", names[5], RerunRequest()).id
     for name, rerun in zip(names, reruns, strict=True):
         assert Parent(pool.core._jobs, name).numbers == [int(array), int(rerun.partition(".")[0])]
+
+
+def test_a_step_reviews_fewer_children_if_each_has_many_parents(monkeypatch):
+    monkeypatch.setattr("tidepool.broker.core.jobs.dependencies.REVIEWS_AT_ONCE", 6)
+    pool = Pool()
+    pool.checking = False
+    array = pool.submit(array=200)
+    children = [pool.submit(after=tuple(f"{array}.{task}" for task in range(200))) for _ in range(6)]
+    pool.core.control.cancel("ada", f"{array}.0")
+    pool.core.dependencies.review()
+    assert [pool.status(each).state for each in children].count("held") == 2
+    pool.flush()
+    pool.flush()
+    assert {pool.status(each).state for each in children} == {"held"}

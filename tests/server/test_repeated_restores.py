@@ -694,3 +694,60 @@ def test_a_dataset_that_a_rehearsal_put_again_stays_as_it_was(broker, tmp_path, 
     assert (real.name, real.bundle.digest, real.group, real.is_lost) == ("genome", DIGEST, "Lab", False)
     assert [each.bundle.digest for each in others] == ["2" * 64] * (not is_same)
     assert all(f"ada/genome as {each.name}." in " ".join(summary.warnings) for each in others)
+
+
+def test_after_a_later_backup_an_edit_from_before_both_is_neithers_change(broker, tmp_path):
+    pool = Pool()
+    lifted, raised = pool.submit(), pool.submit()
+    for job in (lifted, raised):
+        change(pool, job, 500)
+    backup = back_up(pool, broker, tmp_path / "backup")
+    change(pool, raised, 900)
+    late = keep_ledger(pool, tmp_path / "late")
+    restore(pool, backup, tmp_path / "first", is_served=True)
+    change(pool, lifted, 0)
+    assert not restore(pool, back_up(pool, broker, tmp_path / "later"), tmp_path / "second", late).warnings
+    assert [pool.record(job).time_limit for job in (lifted, raised)] == [None, 900]
+
+
+@pytest.mark.parametrize("is_placed_first", [True, False])
+def test_a_group_that_an_administrator_filled_is_closed_to_the_other_ledgers_sign_ins(
+    broker, tmp_path, is_placed_first
+):
+    pool = Pool()
+    for campus in ("north", "south"):
+        pool.core.sign_ins.add(Provider(f"{campus}.edu", f"https://{campus}", "pool"))
+    pool.flush()
+    backup = back_up(pool, broker, tmp_path / "backup")
+
+    def join(is_placed):
+        if is_placed:
+            pool.core.accounts.set_user(UserRequest(ADA, group="Physics"))
+        else:
+            assert sign_in(pool, EVE, groups=["Physics"]).group == "Physics"
+
+    join(is_placed_first)
+    late = keep_ledger(pool, tmp_path / "late")
+    restore(pool, backup, tmp_path / "first", is_served=True)
+    join(not is_placed_first)
+    restore(pool, backup, tmp_path / "second", keep_ledger(pool, tmp_path / "first"), late)
+    assert [pool.core.accounts.get(each).group for each in (ADA, EVE)] == ["Physics", ""]
+    assert not sign_in(pool, "sam@south.edu", groups=["Physics"]).group
+
+
+@pytest.mark.parametrize("merges_again", [False, True])
+def test_an_administrators_choice_outlasts_the_leaders_that_follow_a_merge(merges_again):
+    pool = Pool()
+    pool.core.sign_ins.add(Provider("north.edu", "https://north", "pool", groups=("Physics",)))
+    pool.core.sign_ins.add(Provider("south.edu", "https://south", "pool"))
+    sign_in(pool, EVE)
+    pool.flush()
+    del pool.ledger[f"subject/{EVE}"]  # as 0.6.0 left her
+    pool.ledger["merged/one"] = msgspec.msgpack.encode(True)
+    for name in ["two", "three"] if merges_again else ["one"]:
+        pool.restart()
+        pool.core.accounts.set_user(UserRequest(EVE, group="Physics"))
+        pool.flush()
+        pool.ledger[f"merged/{name}"] = msgspec.msgpack.encode(True)
+    pool.restart()
+    assert pool.core.accounts.get(EVE).group == "Physics"

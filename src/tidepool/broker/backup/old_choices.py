@@ -138,12 +138,19 @@ class _Picker:
                 taken[name] = their
             elif our != their:
                 may_be_released = name == HOLD and our in _BY_HAND and not (self._is_sure or name in set_here)
-                self.has_left_some |= name in set_there or their != first or may_be_released
+                is_unnoted = name not in _latest(*_rows_of(self._sides.theirs, task))
+                self.has_left_some |= name in set_there or (
+                    is_unnoted and (their != first or may_be_released)
+                )
         return replace(ours, **taken)
 
     def _set_since(self, side: Family, task: int) -> set[str]:
-        chosen_at = _latest(side.submission, side.records.get(task))
+        chosen_at = _latest(*_rows_of(side, task))
         return {name for name, position in chosen_at.items() if position > self._parted_at}
+
+
+def _rows_of(side: Family, task: int) -> tuple[object, object]:
+    return side.submission, side.records.get(task)
 
 
 def _latest(*rows: object) -> dict[str, int]:

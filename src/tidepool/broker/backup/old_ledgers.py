@@ -243,8 +243,8 @@ def _merged(ours: list[Record], theirs: list[Record], its_name: str, is_heir: bo
     theirs = without_outdated_datasets(ours, theirs)
     unvouched = (Table.UNVOUCHED.key(ONLY), encode(True))  # so twins leave room for a later folder's ids
     merged = _written(ours, *merge([*ours, *lost.items(), unvouched], theirs, its_name, is_heir=is_heir))
-    last = max(_last_id(ours), _last_id(theirs))
-    return _written(merged, SkippedNumbers(rows).add(LOST_JOBS, last, _last_id(merged)))
+    before_twins = max(_last_id(ours), _last_id(theirs))
+    return _written(merged, SkippedNumbers(rows).add(LOST_JOBS, before_twins, _last_id(merged)))
 
 
 def _last_id(records: list[Record]) -> int:

@@ -215,6 +215,7 @@ class Subject(Struct, frozen=True):
     group: GroupName = ""  # that it last put her in
     shown: dict[str, float] = {}  # the hashes of ID tokens that may still be fresh, and when each was issued
     revoked_at: int = 0  # her tokens, and with them any ID token from before
+    was_put_out: bool = False  # of a group, so that `group` holds even if she has not signed in since 0.6.0
 
 
 class LastChange(Struct, frozen=True, array_like=True, gc=False):

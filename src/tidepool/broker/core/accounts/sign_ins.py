@@ -1,6 +1,7 @@
 """The providers that may vouch for users, and what a verified sign-in gives."""
 
 import re
+from collections.abc import Iterable, Iterator
 
 from msgspec import UNSET
 from msgspec.structs import replace
@@ -10,7 +11,7 @@ from tidepool.broker.core.accounts.claims import Claims, groups_in, require_veri
 from tidepool.broker.core.accounts.groups import Groups
 from tidepool.broker.core.accounts.users import Accounts
 from tidepool.broker.core.outbox import Outbox
-from tidepool.broker.core.schema import LedgerRows, Subject, Table
+from tidepool.broker.core.schema import Account, LedgerRows, Subject, Table
 from tidepool.broker.core.settings import Clock
 from tidepool.broker.signer import Signer
 from tidepool.model.access import Act, hash_token
@@ -19,6 +20,25 @@ from tidepool.model.ids import USER_PATTERN, GroupName, UserName
 from tidepool.model.limits import check_range
 from tidepool.model.sign_in import CLOCK_SECONDS, FRESH_SECONDS, MAX_PROVIDERS, Provider, Providers, SignedIn
 from tidepool.model.views import UserRequest
+
+_SETTLED_COUNTER = "settled-merges"  # the rows of that table, when groups were last settled
+
+
+def domain_of(name: UserName, domains: Iterable[str]) -> str | None:
+    """Of the provider that may vouch for her."""
+    owners = (each for each in domains if f".{name.partition('@')[2]}".endswith(f".{each}"))
+    return max(owners, key=len, default=None)
+
+
+def claims_by_members(one: LedgerRows, other: LedgerRows) -> Iterator[str]:
+    """The homes that one's users would have denied to the other's sign-ins, had that ledger known of them."""
+    own, claimed = ({name.partition("/")[2] for name in x.raw(Table.GROUP_HOME)} for x in (one, other))
+    domains = {*one.raw(Table.PROVIDER), *other.raw(Table.PROVIDER)}
+    for name, account in one.rows(Table.USER, Account):
+        group, there = account.group.casefold(), other.row(Table.USER, name, Account)
+        is_news = group in claimed and group not in own and not (there and there.group == account.group)
+        if is_news and (domain := domain_of(name, domains)):
+            yield Table.GROUP_HOME.key(f"{domain}/{group}")
 
 
 class SignIns:
@@ -44,8 +64,10 @@ class SignIns:
         for domain, _, group in (name.partition("/") for name in ledger.raw(Table.GROUP_HOME)):
             self._homes.setdefault(group, set()).add(domain)
         accounts.on_revoke = self._note_revoked
-        if ledger.raw(Table.MERGED) and not outbox.halt:
+        unsettled = len(ledger.raw(Table.MERGED)) - outbox.last_issued(_SETTLED_COUNTER)
+        if unsettled and not outbox.halt:
             self._settle_merged()
+            outbox.skip(_SETTLED_COUNTER, unsettled)
 
     @property
     def view(self) -> Providers:
@@ -125,9 +147,7 @@ class SignIns:
         self._outbox.put(Table.SUBJECT.key(name), subject)
 
     def _domain_of(self, name: UserName) -> str | None:
-        """Of the provider that may vouch for her."""
-        owners = (each for each in self._providers if f".{name.partition('@')[2]}".endswith(f".{each}"))
-        return max(owners, key=len, default=None)
+        return domain_of(name, self._providers)
 
     def _checked_subject(self, name: UserName, provider: Provider, claims: Claims) -> Subject:
         """An account belongs to the first who signs in to it, until its domain is given another provider."""
@@ -165,7 +185,7 @@ class SignIns:
     def _has_a_providers_group(self, user: UserName) -> bool:
         """If she has signed in only under 0.6.0, it is not known who chose it."""
         known, account = self._subjects.get(user, Subject()), self._accounts.find(user)
-        if account and known.shown:
+        if account and (known.shown or known.was_put_out):
             return account.group == known.group
         return bool(account and self._accounts.own_tokens(user))
 
@@ -221,5 +241,4 @@ class SignIns:
     def _put_out(self, user: UserName) -> None:
         """If an administrator puts her back, that is then known to be his choice."""
         self._accounts.set_user(UserRequest(user, group=""))
-        if known := self._subjects.get(user):
-            self._store(user, replace(known, group=""))
+        self._store(user, replace(self._subjects.get(user, Subject()), group="", was_put_out=True))

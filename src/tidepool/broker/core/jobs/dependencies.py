@@ -26,6 +26,7 @@ from tidepool.model.reasons import Reason
 from tidepool.model.spec import Bundle, JobSpec
 
 REVIEWS_AT_ONCE = 1_000
+PARENTS_IN_A_REVIEW = 100  # that of a child with more counts as several
 
 
 class Dependencies:
@@ -175,8 +176,11 @@ class Dependencies:
         for name in self._changed_parents:
             self._to_review.update(self._children.get(name, ()))
         self._changed_parents.clear()
+        left = REVIEWS_AT_ONCE
         for number in list(islice(self._to_review, REVIEWS_AT_ONCE)):
-            is_done = True
+            if left <= 0:
+                return
+            is_done, left = True, left - 1 - len(self._needs.get(number, ())) // PARENTS_IN_A_REVIEW
             if number in self._needs and (child := self._jobs.numbered(number)).submission.is_waiting:
                 is_done = self._review(child, [self._parents[name] for name in self._needs[number]])
             del self._to_review[number]

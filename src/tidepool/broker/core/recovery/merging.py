@@ -13,6 +13,7 @@ from blake3 import blake3
 from msgspec.structs import replace
 
 from tidepool.broker.core.accounts.audit import pages_to_add
+from tidepool.broker.core.accounts.sign_ins import claims_by_members
 from tidepool.broker.core.accounts.storage import REVIVED, UPLOAD_COUNTER
 from tidepool.broker.core.core import BrokerCore
 from tidepool.broker.core.jobs import transitions
@@ -113,6 +114,11 @@ class _Merger:
         for user, account in self._theirs.rows(Table.USER, Account):
             if user not in self._ours.raw(Table.USER):  # with no access, which nobody here could have revoked
                 yield {Table.USER.key(user): _encode(replace(account, admin=False))}
+        for key in (
+            *claims_by_members(self._ours, self._theirs),
+            *claims_by_members(self._theirs, self._ours),
+        ):
+            yield {key: _encode(True)}
         for table in (Table.SUBJECT, Table.GROUP_HOME):  # or the first to sign in would get what comes back
             for name, row in self._theirs.raw(table).items():
                 if name not in self._ours.raw(table):
