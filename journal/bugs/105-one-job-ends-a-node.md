@@ -46,3 +46,16 @@ The expected failure for what is left is in `tests/host/test_agent_errors.py`.
 
 That containment does not reach the counts of capacity, the lists of copies, or an error that comes again while the instance is ended. The expected failure now puts its error outside the contained part, and the agent still stops.
 To go on from there could vouch for a copy that is gone, while a new agent verifies them all.
+
+## The agent begins afresh
+
+**Fix.** Outside the service, such an error left the host and its copies out of the pool until somebody came. The agent now executes itself anew after 2 s, under the same pid (`node/running.py`). It first kills its children, since a core that fails for good cannot end its jobs.
+Under systemd it exits as before, as only a new start lends it the rights for BPF.
+
+**Rejected, on paper.** To build everything again in the same process, as the controller does, would leave the old run's threads writing to the store.
+
+**Wrong turn.** It first repeated its own command line. In a local pool that is the launcher's, which then failed.
+
+**What is left.** The host's jobs are interrupted, and go back to their checkpoints if the core cannot take a last capture.
+
+**Test.** `tests/acceptance/test_broken_agents.py`, on a real pool.

@@ -10,17 +10,19 @@ import os
 import resource
 import signal
 import socket
+import sys
 import time
 from collections.abc import Callable, Coroutine, Iterable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from itertools import chain, repeat
 from pathlib import Path
 from typing import Any, TypeAlias
 
 import uvloop
 
+from tidepool import process_tree
 from tidepool.durable import make_directory
-from tidepool.model.errors import Code, TidepoolError
+from tidepool.model.errors import UNEXPECTED, Code, TidepoolError
 from tidepool.net.identity import Role
 from tidepool.node.folder import Folder, Layout, writing_in
 from tidepool.node.heap import COUNT_SECONDS, SERVER_GC_OBJECTS, Collector
@@ -32,10 +34,15 @@ Entry: TypeAlias = Callable[[Folder], Work]  # called before there is a loop, so
 
 SPARES_SECONDS = 3600.0  # so that a renewed certificate has one too
 THREADS_SECONDS = 10.0
+REST_SECONDS = 2.0  # before a broken agent begins afresh, as in its unit
 _PR_SET_PDEATHSIG = 1
 _LAST_WORDS_SECONDS = 1.0
 
 log = logging.getLogger(__name__)
+
+
+class Broken(Exception):
+    """An unexpected error has ended an agent's tasks, and it had not been told to stop."""
 
 
 def run_node(folder: Folder, entry: Entry) -> None:
@@ -48,8 +55,26 @@ def run_node(folder: Folder, entry: Entry) -> None:
     with locked(folder.path):
         make_directory(folder.data)
         log.info("Starting %s %s on %s", folder.identity.role, folder.name, folder.listen)
-        uvloop.run(_until_signalled(folder, entry(folder)))
+        try:
+            uvloop.run(_until_signalled(folder, entry(folder)))
+        except Broken:
+            if "NOTIFY_SOCKET" in os.environ:  # systemd starts it again, and lends it rights once more
+                raise
+            log.exception("%s, so this agent begins afresh", UNEXPECTED)
+            _begin_afresh(folder)
         log.info("Stopped")
+
+
+def _begin_afresh(folder: Folder) -> None:
+    """Under the same pid. Nothing of this run may go on: not its threads, and not its jobs."""
+    faulthandler.cancel_dump_traceback_later()
+    for pid in process_tree.children(os.getpid()):
+        process_tree.send_signal(pid, signal.SIGKILL)
+    time.sleep(REST_SECONDS)
+    with suppress(ChildProcessError):
+        while os.waitpid(-1, os.WNOHANG)[0]:
+            pass
+    os.execv(sys.executable, [sys.executable, "-P", "-m", "tidepool", "host", "run", str(folder.path)])
 
 
 def run_in_child(work: Callable[[], Work], without: Iterable[socket.socket]) -> int:
@@ -128,7 +153,10 @@ async def _until_signalled(folder: Folder, work: Work) -> None:
     _tend_loop(is_server=folder.identity.role is not Role.HOST)
     node, keeping = asyncio.create_task(work), asyncio.create_task(_keep_spares(folder))
 
+    told = asyncio.Event()
+
     def stop() -> None:
+        told.set()
         if not node.cancelling():  # a second signal must not interrupt the clean-up
             node.cancel()
 
@@ -136,9 +164,12 @@ async def _until_signalled(folder: Folder, work: Work) -> None:
         asyncio.get_running_loop().add_signal_handler(number, stop)
     await asyncio.wait([node])
     keeping.cancel()
-    if (
-        folder.identity.role is Role.HOST
-    ):  # its jobs are gone, and no thread that is left may hold up a reboot
+    if is_host := folder.identity.role is Role.HOST:
+        # Its jobs are gone, and no thread that is left may hold up a reboot.
         faulthandler.dump_traceback_later(THREADS_SECONDS, exit=True)
-    if not node.cancelled():
-        node.result()
+    if node.cancelled() or not (error := node.exception()):
+        return
+    is_unexpected = isinstance(error, ExceptionGroup) and not error.subgroup(TidepoolError)
+    if is_host and is_unexpected and not told.is_set():
+        raise Broken from error
+    raise error

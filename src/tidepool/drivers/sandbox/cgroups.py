@@ -42,6 +42,8 @@ _limiting = threading.Lock()  # guards `_made`, and the limit that they share
 
 def claim() -> bool:
     """Lays out the cgroup of this process, if it is delegated and nobody else is in it. Says if it did."""
+    if claimed():  # by an agent that has begun afresh
+        return True
     own = _own()
     if not (_is_delegated(own) and has_controllers(own)):
         return False
