@@ -1,9 +1,12 @@
-"""No step's work is its parents times their reruns, or times their children (rule 21)."""
+"""No step works through parents times reruns or children, or through a packed array (rule 21)."""
+
+import pytest
 
 from tests.broker_core.harness import Pool
-from tidepool.broker.core.jobs.family import Family
+from tidepool.broker.core.jobs.archive import Archive
+from tidepool.broker.core.jobs.family import Family, Volume
 from tidepool.broker.core.jobs.parents import Parent
-from tidepool.model.views import RerunRequest
+from tidepool.model.views import EditRequest, RerunRequest
 
 JOBS = 100
 
@@ -39,3 +42,22 @@ def test_a_step_reviews_fewer_children_if_each_has_many_parents(monkeypatch):
     pool.flush()
     pool.flush()
     assert {pool.status(each).state for each in children} == {"held"}
+
+
+@pytest.mark.parametrize("resume", [False, True])
+def test_a_rerun_opens_only_the_volumes_whose_jobs_differ(monkeypatch, resume):
+    pool, opened, record = Pool(), [], Archive.record
+    pool.checking = False
+    array = pool.submit(array=5_000, time_limit=100)
+    for task in range(5_000):
+        pool.core.control.hold("ada", f"{array}.{task}")
+    pool.core.editor.edit("ada", f"{array}.77", EditRequest(time_limit=900))
+    pool.core.control.cancel("ada", array)
+    for _ in range(10):
+        pool.wait(1)
+    pool.restart()
+    assert all(isinstance(each, Volume) for each in pool.core._jobs.numbered(int(array)).records.values())
+    monkeypatch.setattr(Archive, "record", lambda *arguments: opened.append(1) or record(*arguments))
+    pool.core.exports.ask("ada", array, to_resume=resume)
+    rerun = pool.core.admission.rerun("ada", array, RerunRequest(resume=resume))
+    assert len(opened) < 1_000 and pool.record(f"{rerun.id}.0").time_limit == 900

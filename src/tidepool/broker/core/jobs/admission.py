@@ -191,6 +191,8 @@ class Admission:
         runs.require_unmended(tasks)
         recorded = family.recorded_among(tasks)
         untouched = listed(tasks ^ set_of(recorded))[:1]  # they are all alike
+        if not old.spec.job_data:  # so only their limits matter
+            recorded = family.unlike_among(tasks)
         records = list(filter(None, (self._jobs.record(family, task) for task in (*recorded, *untouched))))
         self._dependencies.require_same_data(old, records)
         furthest, origins = runs.furthest(tasks, self._exports), dict[int, Origin]()

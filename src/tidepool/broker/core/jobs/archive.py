@@ -11,6 +11,7 @@ from functools import lru_cache
 import msgspec
 import zstandard
 from msgspec import Struct
+from msgspec.structs import replace
 
 from tidepool.broker.core.accounts.footprint import Footprint, weight_of, weight_of_packed
 from tidepool.broker.core.jobs.family import Family, Group, Volume, stored_bytes
@@ -169,6 +170,7 @@ class Archive:
         pile, contents, size = self._piles[group], dict[int, _Rows](), 0
         singles, stored, tally = list[Submission](), 0, Tally()
         self._outbox.cut()
+        records = list[JobRecord]()
         for member, family in pile.items():
             if len(contents) == self._volume_jobs or size >= FULL_AT_BYTES:
                 break
@@ -187,6 +189,7 @@ class Archive:
             if record:
                 stored += stored_bytes(record)
                 tally.count(record, +1)
+                records.append(record)
         for member in contents:
             del pile[member]
         if not pile:
@@ -196,6 +199,12 @@ class Archive:
         uploads = tuple((owner, bundle.digest) for each in singles for bundle, owner in each.uploads.items())
         packed = _compress(_encode(contents))
         volume = Volume(group, tuple(contents), keys, uploads, stored, packed, None if singles else tally)
+        if not singles:
+            limits = {(each.needs, each.time_limit) for each in records}
+            has_saves = any(x.resumable or (x.checkpoint and x.checkpoint.number > 1) for x in records)
+            volume = replace(
+                volume, limits=limits.pop() if len(limits) == 1 else None, may_have_saves=has_saves
+            )
         self._outbox.put(volume.key, volume)
         self.shelve(volume)
         return volume

@@ -10,7 +10,7 @@ import heapq
 from msgspec.structs import replace
 
 from tidepool.broker.core.accounts.storage import HOUR_COUNTER, Storage
-from tidepool.broker.core.jobs.family import Family
+from tidepool.broker.core.jobs.family import Family, Volume
 from tidepool.broker.core.jobs.records import Jobs
 from tidepool.broker.core.jobs.resumes import Resumes
 from tidepool.broker.core.jobs.task_sets import TaskSet, listed, set_of
@@ -58,6 +58,9 @@ class Exports:
         family, only = self._jobs.owned(user, job)
         count, records = 0, []
         tasks = _tasks_with_a_past(family, only)
+        tasks = [
+            task for task in tasks if not isinstance(family.records.get(task), Volume)
+        ]  # those need nothing
         if to_resume and not only:
             states = _states_to_resume(family)
             tasks = [task for task in tasks if family.state_of(task) in states]
@@ -303,4 +306,4 @@ def _states_to_resume(family: Family) -> set[JobState]:
 
 
 def _tasks_with_a_past(family: Family, only: JobRecord | None) -> list[int]:
-    return [task_of(only.id)] if only else sorted(family.records.keys() | family.submission.origins.keys())
+    return [task_of(only.id)] if only else family.with_a_past()

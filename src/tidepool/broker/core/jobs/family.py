@@ -87,6 +87,8 @@ class Volume(Struct, frozen=True, eq=False, gc=False):
     stored_bytes: int
     rows: bytes  # compressed
     tally: Tally | None = None  # of an array's jobs, unless 0.5.1 packed them
+    limits: tuple[Resources, float | None] | None = None  # if an array's jobs are known to have the same
+    may_have_saves: bool = True  # of an array's jobs, other than that of a failed end
 
     @property
     def state(self) -> JobState:
@@ -201,6 +203,23 @@ class Family(Struct, eq=False, gc=False):
 
     def recorded_among(self, tasks: TaskSet) -> Sequence[int]:
         return listed(tasks & set_of(self.records))
+
+    def unlike_among(self, tasks: TaskSet) -> list[int]:
+        """As `recorded_among`, with just one of the packed jobs that are known to have the same limits."""
+        unlike, alike, last = list[int](), dict[object, int](), None
+        for task in self.recorded_among(tasks):
+            if (entry := self.records[task]) is last:
+                continue
+            if isinstance(entry, Volume) and entry.limits:
+                alike[entry.limits], last = task, entry
+            else:
+                unlike.append(task)
+        return [*unlike, *alike.values()]
+
+    def with_a_past(self) -> list[int]:
+        """The tasks that may have a checkpoint, of their own or to resume."""
+        saved = (task for task, x in self.records.items() if not isinstance(x, Volume) or x.may_have_saves)
+        return sorted({*saved, *self.submission.origins})
 
     def state_of(self, task: int) -> JobState | None:
         if task not in self.records:

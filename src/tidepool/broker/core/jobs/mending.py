@@ -108,7 +108,7 @@ class Runs:
         latest = self._latest(tasks)
         limited = [run.first_limits for run in latest]
         for run, own in latest.items():
-            known = (self._jobs.record(run, task) for task in run.recorded_among(own))
+            known = (self._jobs.record(run, task) for task in run.unlike_among(own))
             limited += [(each.needs, each.time_limit) for each in known if each]
         sizes, times = [needs for needs, _ in limited], [time_limit or 0 for _, time_limit in limited]
         fixed = [run.submission.spec.needs for run in latest] if spec.runtime == VM else sizes
