@@ -95,7 +95,7 @@ These are records of their time. [The manual](../README.md#the-manual) describes
 | Evidence | [fault-simulation](fault-simulation.md), [history-checker](history-checker.md), [checks-that-can-fail](checks-that-can-fail.md), [twins-under-snapshots](twins-under-snapshots.md), [tests-that-failed-by-chance](tests-that-failed-by-chance.md), [checking-0.4](checking-0.4.md), [promises-of-0.5](promises-of-0.5.md), [promises-of-departures](promises-of-departures.md) | How the promises are tested, and what that found |
 | | [accounting-for-work](accounting-for-work.md) | How the fault simulation sees unsaved work that is thrown away |
 | | [scenario-runner](scenario-runner.md), [simulator-against-real-runs](simulator-against-real-runs.md) | Real drills, and whether the simulator predicts them |
-| | [measuring-0.5.0](measuring-0.5.0.md), [causes-of-the-misses](causes-of-the-misses.md), [figures-before-0.5.0](figures-before-0.5.0.md), [runs-up-to-0.3.0](runs-up-to-0.3.0.md) | The runs, floors and causes behind the manual's figures, and older versions' figures |
+| | [measuring-0.5.0](measuring-0.5.0.md), [causes-of-the-misses](causes-of-the-misses.md), [figures-of-0.6.0](figures-of-0.6.0.md), [figures-before-0.5.0](figures-before-0.5.0.md), [runs-up-to-0.3.0](runs-up-to-0.3.0.md) | The runs, floors and causes behind the manual's figures, and older versions' figures |
 | | [controller-memory](controller-memory.md) | Why a controller seemed to leak |
 | | [simulator-speed](simulator-speed.md), [the-hour](the-hour.md), [real-full-hosts](real-full-hosts.md) | A simulated week; 4,000 real agents; real hosts that lend every core |
 | | [teaching-week](teaching-week.md) | A week of timetables, reboots and accidents as the measure, and where its time goes |

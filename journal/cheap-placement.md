@@ -98,7 +98,7 @@ The benchmark's lost jobs on its biggest campus, by the phases that they went th
 | The class | 418 | 30 for the same link, 8 for a slot, and 7 for an uplink | All 254 free slots are in that lab. Their copies would need 137 s, and the hosts are back in 60. |
 
 The power-off's slowest jobs take 136 s, from 67, with an instant controller. Some 55 of them book a slot on a campus whose uplink carries one copy every 3 s, mostly before their lab's last host is missed.
-They do not come back to share cores, which the scores take to cost about as much. Which change made that tail longer was not traced.
+They did not come back to share cores: [11705](bugs/11705-restore-queues-afar-though-it-could-share.md).
 
 **On real hosts half of that link was booked and idle.** In the fourth run at full size 250 restores queued for it, and 1.7 a second arrived where it could carry 5. Each had the rate to last 0.4 s, and took 1.1.
 So a quick restore in a queue of over 8 s of restores is now stretched to 4 s, and more go at once. This has not yet run on real hosts. Simulated, for the class's jobs on lab links of 1 Gbit/s, on seed 1:

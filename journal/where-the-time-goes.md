@@ -365,11 +365,16 @@ On a quiet VM, the code from before the speed work (1f9f2dd8) and after it (db88
 
 So the controller does half the work, where a third was the aim. Lost time hardly moved, since this small pool was waiting for links and not for its controller.
 
-**The power-off's tail is three times as long.** Some dozens of jobs [book slots behind another campus's thin uplink](cheap-placement.md#what-jobs-still-wait-for). Which change did that was not traced. On seeds 1 and 2, on which the changes were chosen, it was 30 and 26 s at 11f3f143.
+**The power-off's tail was three times as long.** Some dozens of jobs booked slots behind another campus's thin uplink: [11705](bugs/11705-restore-queues-afar-though-it-could-share.md). Its fix came after this commit, which was overlooked, so the tail was listed as open for a while. At aac87729 the same three seeds gave 27.6, 27.3 and 26.0 s, in one run each.
 In two runs, the jobs that were still down 144 s after the reboot were mostly being restored in the large lab, away from their own hosts.
 
 Seven hours of the teaching week's twin, on the fresh seeds 159201 to 159203, lost 3.21, 2.04 and 2.08% at 11f3f143. Before the speed work they lost 3.27, 1.97 and 2.02, and with 0.6.0 3.59, 2.06 and 2.04. So the rise since 0.6.0 that three other seeds had shown does not hold on these.
 [The fault simulation](seeds-beside-the-speed-work.md) is no worse.
+
+## 32,000 jobs with output
+
+`drills.bench.traffic` ran three times at aac87729 on a quiet VM, and [the manual](../docs/performance.md#large-pools) has the figures of two. The third met a noisy neighbour, and only the end of its output was kept.
+0.6.0's own benchmark cannot run: its imitated hosts crash on their first download. All three runs had one election before the measurement began, which was not traced.
 
 ## Where it breaks next
 
