@@ -21,7 +21,10 @@ Two testers recorded clients under faults on the fixed code, in 15 runs, three o
 Seen once, and not traced:
 
 - The script of 10313 stood for ten minutes in one of three runs, after it had killed the broker under `strace`. No restored broker had started, and whether the restore or the script stood is not known.
-- A second broker was killed seconds after the first had returned, and the pool served nothing for over a minute.
+
+A fourth has been traced. A second broker was killed seconds after the first had returned, and the pool served nothing for over a minute.
+On real processes, that happens if the first is not yet `ready`, which took up to 2 s, and not otherwise. The pool then names the killed broker, and served 7 s after it was started, with every job.
+That is [the price of trusting no returning disk](old-disks.md#evidence-and-limits), and the manual says to wait for `ready`.
 
 ## The fault simulation
 

@@ -23,4 +23,4 @@ The later run's 28 doubted statuses were sound too, but each came of a cut-off o
 
 **No test.** No cause is known, and each came from a long run.
 
-[Checking the fixes](../checking-the-fixes.md) has four more that were seen once.
+[Checking the fixes](../checking-the-fixes.md) has three more that were seen once.

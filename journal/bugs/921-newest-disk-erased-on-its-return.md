@@ -70,4 +70,7 @@ A trial made each merge wait until every broker answered. That was safe, but a p
 Built, landed and undone: a twin's write gave the ledger a format that 0.5.0 refuses. Real brokers of 0.5.0 refused it, and the twin's output outlasted them.
 But 0.5.0 reads that only once it has won a term, and then exits with its member. In independent testing, stopping one broker of three thus took the pool down.
 
+**No fix is possible for the twin's checkpoint** short of keeping every old copy. A twin arises once the pool has saved the job anew. Run on the core, the other side's checkpoint is kept until just that commit, and is outlived by it, so its holders delete it before any merge.
+The pool knows nothing of that checkpoint then. To keep all such copies for a broker that may never return is the design that [failed in 1120](1120-restore-drops-a-stopped-jobs-checkpoint.md#attempt). The job itself has its own checkpoint.
+
 **Still open.** The twin's missing checkpoint is an expected failure in `tests/broker_core/test_core_known_limits.py`.

@@ -41,7 +41,7 @@ from tidepool.model.formats import Format
 from tidepool.model.job import Gap, Head, Output, Stream
 from tidepool.model.platforms import ANYWHERE
 from tidepool.model.sign_in import Provider
-from tidepool.model.site_messages import SiteHello
+from tidepool.model.site_messages import KnownSave, SiteHello
 from tidepool.model.spec import Bundle
 from tidepool.model.views import EditRequest, JoinGrant, Member, RerunRequest, Role, UserRequest
 from tidepool.node.folder import Folder
@@ -751,3 +751,43 @@ def test_an_administrators_choice_outlasts_the_leaders_that_follow_a_merge(merge
         pool.ledger[f"merged/{name}"] = msgspec.msgpack.encode(True)
     pool.restart()
     assert pool.core.accounts.get(EVE).group == "Physics"
+
+
+@pytest.mark.parametrize("was_left", [True, False])
+def test_a_rehearsal_stays_one_once_the_restored_pool_has_been_backed_up(broker, tmp_path, was_left):
+    pool, vault = Pool(), Disk(tmp_path / "vault")
+    job = pool.submit()
+    dataset(pool, vault, "genome")
+    backup, real = back_up(pool, broker, tmp_path / "backup"), pool.ledger
+    shutil.copytree(vault.directory, backup.vault)
+    restore(pool, backup, tmp_path / "spare")
+    pool.core.control.cancel("ada", job)
+    pool.core.datasets.remove("ada", "genome")
+    pool.core.accounts.set_user(UserRequest("ada", group="Test"))
+    spare = keep_ledger(pool, tmp_path / "spare")
+    backup.commit(replace(backup.read(), taken_at=time.time(), records=list(real.items())))
+    restore(pool, backup, tmp_path / "new", *[spare] * was_left, is_served=True)
+    shutil.copytree(vault.directory, (later := back_up(pool, broker, tmp_path / "later")).vault)
+    later.commit(replace(later.read(), pool_keys=Folder.load(tmp_path / "new").pool_keys()))
+    summary = restore(pool, later, tmp_path / "again", spare)
+    assert "rehearsal" in summary.warnings[0] and pool.record(job).state == "queued" and listed(pool, "ada")
+    assert pool.core.accounts.get("ada").group == ("" if was_left else "Test")
+
+
+def test_a_controller_from_before_the_first_restore_lifts_no_limit_in_the_second(broker, tmp_path):
+    pool = Pool()
+    job = pool.running()
+    assert not pool.save(job, output=Output(), receipts=())
+    backup, record = back_up(pool, broker, tmp_path / "backup"), pool.record(job)
+    pool.core.accounts.set_user(UserRequest("carol"))
+    pool.flush()
+    stamp, save = pool.core.stamp(), record.committed(record.saved)
+    restore(pool, backup, tmp_path / "first", is_served=True)
+    change(pool, job, 500)
+    asyncio.run(restore_backup(back_up(pool, broker, tmp_path / "later"), tmp_path / "second"))
+    pool.ledger = dict(sound_records(Storage(tmp_path / "second/data").sqlite))
+    pool.restart()
+    pool.core.sites.connect(
+        "north-site", SiteHello("north:1", stamp, saves=(KnownSave(job, save, record.holders),))
+    )
+    assert pool.record(job).time_limit == 500

@@ -88,7 +88,7 @@ class Rolled:
 
 async def roll_forward(taken: Backup, folders: Sequence[Path], scratch: Path) -> Rolled:
     backup = taken.records
-    rolled, sound = Rolled(backup), [OldLedger(None, backup)]
+    rolled, sound, left = Rolled(backup), [OldLedger(None, backup)], dict[str, bytes]()
     for folder in folders:
         for records in await _ledgers_in(folder, scratch, rolled.warnings):
             if terms(records).keys().isdisjoint(terms(backup)):
@@ -98,7 +98,11 @@ async def roll_forward(taken: Backup, folders: Sequence[Path], scratch: Path) ->
             rolled.used_sequence = max(
                 rolled.used_sequence, position(records), LedgerRows(own).floors().sequence
             )
-            if awaits_a_controller(own) and was_restored_beside(folder, taken):
+            note = f"{set_aside_name(records)}-left"  # since only a backup from before any restore shows it
+            if note in _merged_into(backup) or (
+                awaits_a_controller(own) and was_restored_beside(folder, taken)
+            ):
+                left[Table.MERGED.key(note)] = encode(True)
                 rolled.rehearsals.append(folder)
                 rolled.warnings.append(f"{folder} is from a rehearsal of a restore, and is left.")
                 continue
@@ -121,7 +125,8 @@ async def roll_forward(taken: Backup, folders: Sequence[Path], scratch: Path) ->
         if set_aside_name(other.records) not in settled:  # what merged it took none of its withdrawals
             _without_unsure(rolled, other)
     rolled.owed = sorted({*rolled.owed, *_logged_in(rolled.records, Table.OWED)}, key=lambda w: w.number)
-    rolled.records = [each for each in rolled.records if not each[0].startswith(Table.OWED.key(""))]
+    owed = dict.fromkeys(map(Table.OWED.key, LedgerRows(rolled.records).raw(Table.OWED)))
+    rolled.records = _written(rolled.records, owed, left)
     return rolled
 
 

@@ -28,9 +28,9 @@ def awaits_a_controller(records: list[Record]) -> bool:
 
 def may_be_a_rehearsal(records: list[Record], backup: list[Record]) -> bool:
     rows = LedgerRows(records)
-    is_restored_since = rows.floors().skip and rows.floors().sequence > LedgerRows(backup).floors().sequence
+    is_another_restore = rows.floors().skip and rows.floors() != LedgerRows(backup).floors()
     was_used = not (rows.row(Table.DOUBT, ONLY, Doubt) or Doubt()).review or _own_cancellations(rows)
-    return bool(is_restored_since and was_used and awaits_a_controller(records))
+    return bool(is_another_restore and was_used and awaits_a_controller(records))
 
 
 def without_withdrawals(records: list[Record], ours: list[Record]) -> tuple[list[Record], list[str]]:

@@ -26,7 +26,7 @@ from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.formats import Format
 from tidepool.model.host_messages import Inspected, Tail
 from tidepool.model.ids import CampusName, JobId, submission_of
-from tidepool.model.job import Stamp
+from tidepool.model.job import SEQUENCES_PER_ERA, Stamp
 from tidepool.model.revocations import KEPT_REVOCATIONS, Revocation, Revoked
 from tidepool.model.site_messages import CampusOrder, Roster, ToCampus, ToSite, Witness
 
@@ -275,6 +275,12 @@ class Outbox:
 
     def lacks_write(self, stamp: Stamp) -> bool:
         return stamp.sequence > self._terms.get(stamp.term, 0)
+
+    def lost_last(self, stamp: Stamp) -> bool:
+        """Whether its write was lost in the latest recovery, and not in one that the ledger went on from."""
+        earlier = (each for each in self._terms.values() if each < self.floors.sequence)
+        last_era = max(earlier, default=0) // SEQUENCES_PER_ERA
+        return self.lacks_write(stamp) and stamp.sequence // SEQUENCES_PER_ERA >= last_era
 
     @property
     def has_recovered(self) -> bool:

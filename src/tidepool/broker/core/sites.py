@@ -110,7 +110,7 @@ class Sites:
             self.bulletin.keep_offers.add(link)
         self.witness(hello.stamp)
         if not self._outbox.halt:
-            is_later = hello.stamp is not None and self._outbox.lacks_write(hello.stamp)
+            is_later = hello.stamp is not None and self._outbox.lost_last(hello.stamp)
             for known in hello.saves if self._outbox.has_recovered else ():
                 for host, (campus, lab) in known.places.items():
                     self.readmit(Member(host, Role.HOST, campus, lab))
