@@ -15,6 +15,8 @@ A folder's watch no longer hears writes, since an open comes before any.
 | Watching each file of a folder once that gets noisy | The queue fills in a few hundredths of a second, before the watches are there. |
 | Access times after an overflow | `noatime` hides them. |
 
+We have since built the first. The expected failure then passed, and so did every other test. But a new case, which reads a placeholder and empties it through one descriptor, succeeded with zeros. So it was undone, and that case stays.
+
 **What is left.** A rule that reads two files in turn, some 100,000 times a second, in a folder with more placeholders than the watches that are left, is still sent back. `--tidepool-hide` avoids that.
 
 **Cost.** About 1 KB of the kernel's memory for each watch, and so at most half a percent of the host's.

@@ -10,6 +10,7 @@ import json
 import os
 import pickle
 import re
+import shutil
 import sys
 import threading
 import zlib
@@ -27,7 +28,7 @@ from urllib.parse import quote, unquote
 OWN = "/run/snakemake-job"
 PROGRAM, PLAN, CHANGES = f"{OWN}/in_job.py", f"{OWN}/plan", f"{OWN}/changes"
 LOOKS, COMPLAINT = f"{OWN}/looks.py", f"{OWN}/complaint"
-RULE_SOFTWARE = f"{OWN}/rule_software.py"
+RULE_SOFTWARE, CHANGED_INPUTS = f"{OWN}/rule_software.py", f"{OWN}/changed"
 SNAKEFILE = ""  # among the names of modules
 _CANNOT_BE_SENT = (
     "In its job, the Snakefile makes {!r:.200} otherwise, and that cannot be sent. "
@@ -140,6 +141,8 @@ class _Submitter:
                     mine[name] = self._loaded_once(mine.get(name), pickled)
                 elif name in mine or isinstance(pickled, tuple):
                     mine[name] = self._loaded(mine.get(name), pickled)
+        for name, parts in told["rules"].items():
+            self._set_rule(scope["rules"]._rules[name], parts)
         resources = told["resources"]
         if job.threads != told["threads"]:  # what follows from them is worked out again, from those variables
             threads, job._resources = job.threads, None
@@ -162,6 +165,23 @@ class _Submitter:
             job.rule.shellcmd = command
             job.rule.run_func = FunctionType(body.__code__, scope, argdefs=body.__defaults__)
         self._require_none_absent(job)
+
+    def _set_rule(self, proxy: Any, parts: dict[str, list[Any]]) -> None:
+        """Another rule, whose values this one names as in `rules.simulate.params.seed`."""
+        from snakemake.io import IOFile
+
+        for own in (proxy.rule.params, proxy.params):
+            values, places = parts["params"]
+            _fill(own, list(map(self._loaded, chain(own, repeat(None)), values)), places)
+        for kind in ("input", "output", "log"):
+            own, (names, places) = getattr(proxy, kind), parts[kind]
+            known = {str(file): file for file in own if isinstance(file, str)}
+            functions = iter([each for each in own if not isinstance(each, str)])
+            files = [
+                next(functions, None) if name is None else known.get(name) or IOFile(name, rule=proxy.rule)
+                for name in names
+            ]
+            _fill(own, files, places)
 
     def _require_none_absent(self, job: Any) -> None:
         """Python may take a path as a mere label, and fails when it uses one. Others cannot be watched."""
@@ -354,6 +374,16 @@ def _changes(before: dict[str, Seen], after: dict[str, Seen], mark: int) -> dict
     return found
 
 
+def _keep_inputs(changed: list[str], plan: dict[str, Any]) -> None:
+    """Among the results. At home, later rules would read them as this one has left them."""
+    inputs, coming = set(plan["inputs"]), set(plan["updated"])
+    for path in changed:
+        places = [path, *map(str, PurePath(path).parents)]
+        if not inputs.isdisjoint(places) and coming.isdisjoint(places):
+            os.makedirs(os.path.dirname(CHANGED_INPUTS + path), exist_ok=True)
+            shutil.copy2(path, CHANGED_INPUTS + path)
+
+
 def _sums(tops: list[str], mark: int) -> dict[str, bytes]:
     """Equal times prove nothing: a job can put them back, and a write through mmap need not move them."""
     found = _survey_all(tops).items()
@@ -444,6 +474,7 @@ def main() -> None:
     exec(plan["sent_files"], scope := dict[str, Any]())
     if is_first := not (changes := Path(CHANGES)).exists():  # or it is for one rule of a group
         changes.write_text("{}")
+        os.mkdir(CHANGED_INPUTS)
         for path, text in plan["code"].items():
             if (file := Path(path)).read_bytes() != text:  # it has been edited since Snakemake read it
                 file.chmod(file.stat().st_mode | S_IWUSR)
@@ -469,6 +500,8 @@ def main() -> None:
             if path in after and found.get(path, Change(True, True)).is_only_mode and _sum(path) != old:
                 found[path] = Change(is_in_place=True)
         changes.write_text(json.dumps(found))
+        rewritten = (path for path, how in found.items() if path in before and not how.is_only_mode)
+        _keep_inputs([path for path in rewritten if S_ISREG(after.get(path, Seen()).mode)], plan)
         if (complaint := Path(COMPLAINT)).exists():
             sys.exit(complaint.read_text())
 

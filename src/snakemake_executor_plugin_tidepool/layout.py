@@ -22,7 +22,7 @@ from tidepool.model import workdirs
 from tidepool.model.job_paths import DATA, SCRATCH
 from tidepool.model.software_links import is_plain
 from tidepool.model.spec import NO_CONTAINER, JobSpec
-from tidepool.model.unsent import MOST_ADDED, MOST_OUTSIDE, MOST_WIRES, Outside, Unsent
+from tidepool.model.unsent import MOST_ADDED, MOST_OUTSIDE, MOST_WIRES, SYSTEM_FOLDERS, Outside, Unsent
 
 MOST_OTHER_NAMES = 100_000  # in folders that nothing was seen to use
 MANY = 100  # names in a folder of /, which then has one tripwire for them all
@@ -36,6 +36,7 @@ class Layout:
     """Tell it what the job needs, and then call `finish`. It keeps real paths, and the links to them."""
 
     def __init__(self, spec: JobSpec) -> None:
+        self._labels: set[Path] = set()
         self._objection = cache(lambda path: workdirs.objection(spec, str(path)))
         self._images = set() if spec.container == NO_CONTAINER else {Path("/opt")}
         self._passed: set[Path] = set()
@@ -52,6 +53,12 @@ class Layout:
         """The mount that would hold it. Not /opt or /home if less will do, as an image has those too."""
         way = (*folder.parents[:-2][::-1], folder)
         return next((each for each in way if not self._objection(each)), None)
+
+    def watch(self, path: Path) -> None:
+        """One of the system's. A job that lacks it may take it as a label, and fails only if it looks."""
+        top = next((each for each in (path, *path.parents) if str(each.parent) in SYSTEM_FOLDERS), None)
+        if top and str(top) not in SYSTEM_FOLDERS and top.parent == top.parent.resolve() and top.exists():
+            self._labels.add(top)
 
     def can_have(self, path: Path) -> bool:
         """For one that is not declared, and so must not hide what an image has installed."""
@@ -177,7 +184,7 @@ class Layout:
         if len(wired := [*wired, *map(Path, in_bulk)]) > MOST_WIRES:
             raise _too_many(_fullest(wired))
         unsent += (Unsent(bytes(each)[1:], stat.S_IFDIR | 0o755, 0, 0, is_wire=True) for each in wired)
-        return sent, unsent, _described(outside), tuple(sorted(map(str, mounts)))
+        return sent, unsent, _described(outside, self._labels), tuple(sorted(map(str, mounts)))
 
     def _in(self, folder: Path) -> list[os.DirEntry[str]]:
         if folder not in self._entries:
@@ -258,8 +265,8 @@ class Layout:
         return mounts, names
 
 
-def _described(outside: set[Path]) -> Outside:
-    added = [each for each in added_to_the_system() if is_plain(str(each))]
+def _described(outside: set[Path], labels: set[Path]) -> Outside:
+    added = [each for each in sorted({*added_to_the_system(), *labels}) if is_plain(str(each))]
     if len(added) > MOST_ADDED:
         raise TidepoolError(
             Code.TOO_LARGE,

@@ -47,7 +47,8 @@ def values_of(job: Any, made: set[Path], pickled: Pickling | None = None) -> dic
     again = [*job.rule.params, *ways.values()] if pickled is _pickled else []
     again += (pair for pair, sent in zip(given, params, strict=True) if not isinstance(sent, bytes))
     variables: dict[str, dict[str, object]] = {}
-    for own, name in _variables_of(job, again):
+    named, rules = _named_by(job, [*again, shell._process_prefix, shell._process_suffix])
+    for own, name in named:
         if sent := _whole_or_in_parts(own[name], scope, set(), pickled):
             variables.setdefault(SNAKEFILE if own is scope else own["__name__"], {})[name] = sent
     files = {"input": job.input, "output": job.output, "log": job.log}
@@ -62,6 +63,7 @@ def values_of(job: Any, made: set[Path], pickled: Pickling | None = None) -> dic
         "facts": fixed_facts(job),
         "params": (params, dict(job.params._get_names())),
         "variables": variables,
+        "rules": {name: _of_a_rule(each, scope, pickled) for name, each in rules.items()},
         "resources": resources,
         "threads": job.threads,
         "threaded": [at for at, given in enumerate(job.rule.params) if _takes(given, "threads", "resources")],
@@ -80,6 +82,8 @@ def work_of(job: Any, made: set[Path]) -> bytes:
         {name: set(inputs[at : end or at + 1]) for name, (at, end) in places.items()},
     )
     values["resources"] = {k: v for k, v in values["resources"].items() if not _LIMIT.fullmatch(k)}
+    for rule in values["rules"].values():
+        rule["input"] = set(rule["input"][0])
     del values["threads"]
     settings = (
         job.dag.workflow.workflow_settings.wrapper_prefix,
@@ -132,14 +136,31 @@ def _in_parts(value: Any, scope: dict[str, Any], seen: set[int], pickled: Pickli
     }
 
 
-def _variables_of(job: Any, params: Iterable[object]) -> Iterator[tuple[dict[str, Any], str]]:
-    """Those that its code or `params` may name, in the Snakefile and in the workflow's own modules."""
+def _of_a_rule(proxy: Any, scope: dict[str, Any], pickled: Pickling) -> dict[str, object]:
+    params = [
+        pickled(each, scope) or _whole_or_in_parts(each, scope, set(), pickled) for each in proxy.params
+    ]
+    found: dict[str, object] = {"params": (params, dict(proxy.params._get_names()))}
+    for kind in ("input", "output", "log"):
+        files = getattr(proxy, kind)
+        found[kind] = (
+            [str(each) if isinstance(each, str) else None for each in files],
+            dict(files._get_names()),
+        )
+    return found
+
+
+def _named_by(job: Any, params: Iterable[object]) -> tuple[list[tuple[dict[str, Any], str]], dict[str, Any]]:
+    """The variables and rules that its code or `params` may name, in the workflow and its own modules."""
+    rules: dict[str, Any] = {}
     scope = job.rule.run_func.__globals__
     scopes, words, seen = {id(scope): scope}, set[str](), set[tuple[int, str]]()
     met: dict[int, object] = {}
-    reached = [job.rule.run_func, *params]
+    reached = [job.rule.run_func, str(job.rule.shellcmd), *params]
     while reached:
         for value in _with_what_they_hold(reached, scope, met):
+            if isinstance(value, str):  # which `shell` may fill from any variable
+                words.update(re.findall(r"\w+", " ".join(re.findall(r"\{[^{}]*", value))))
             if isinstance(value, ModuleType) and _is_own(vars(value)):
                 scopes[id(vars(value))] = vars(value)
             for function in _functions_in(value):
@@ -151,7 +172,10 @@ def _variables_of(job: Any, params: Iterable[object]) -> Iterator[tuple[dict[str
         } - seen
         seen |= new
         reached = [scopes[key][name] for key, name in new]
-    return ((scopes[key], name) for key, name in sorted(seen, key=lambda each: each[1]))
+        for name, proxy in scope["rules"]._rules.items() if {"rules", "get_rule"} & words else ():
+            if name not in rules and (name in words or "getattr" in words):
+                reached += rules.setdefault(name, proxy).params
+    return [(scopes[key], name) for key, name in sorted(seen, key=lambda each: each[1])], rules
 
 
 def _with_what_they_hold(
@@ -159,7 +183,8 @@ def _with_what_they_hold(
 ) -> Iterator[object]:
     """Code may be in a table, a `partial`, a decorator's closure or an object of the workflow's own."""
     for value in values:
-        if type(value) in (str, bytes, int, float, bool) or id(value) in met:
+        is_plain = type(value) in (bytes, int, float, bool) or (type(value) is str and "{" not in value)
+        if is_plain or id(value) in met:
             continue
         yield met.setdefault(id(value), value)
         kind = type(value)

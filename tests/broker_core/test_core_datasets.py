@@ -356,3 +356,12 @@ def test_a_merge_shares_no_version_more_widely_than_its_owner_last_did(is_remove
     merge(pool, lost)
     views = listed(pool, "ada")
     assert [(each.group, each.campuses) for each in views] == [("", ("north",))] * (2 - is_removed)
+
+
+def test_a_dataset_that_is_put_again_stays_bound_until_it_is_removed():
+    pool = colleagues()
+    put(pool, "ada", "patients", ONE, campuses=("north",))
+    assert put(pool, "ada", "patients", TWO).campuses == ("north",)
+    assert put(pool, "ada", "patients", TWO, campuses=("south",)).campuses == ("south",)
+    pool.core.datasets.remove("ada", "patients")
+    assert put(pool, "ada", "patients", ONE).campuses == ()

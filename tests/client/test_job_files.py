@@ -182,11 +182,7 @@ def test_a_slip_that_would_show_only_on_a_host_is_pointed_out(read, tmp_path, in
         ("bash -c ./mix${X}ed", "mixed"),
         ("bash in$X", "inner"),
         ("cat ta$X", ""),
-        pytest.param(
-            "bash -c ./$X",
-            "mixed",
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="2107: any name"),
-        ),
+        ("bash -c ./$X", "mixed"),
     ],
 )
 def test_windows_line_ends_are_found_only_where_they_do_harm(read, tmp_path, command, named):

@@ -59,6 +59,8 @@ def test_what_a_spreadsheet_may_have_added_is_pointed_out(read, caplog, text, wa
         ('name,rate\n"a,1\nb,2', "line 2.*quotes"),
         ("name,rate,rate\na,1,2", "2 columns are called 'rate'"),
         ("name,rate\na,1\nname,rate", "repeats the header"),
+        ("\ufeffname,rate\r\na,1\r\n\ufeffname,rate,\r\n", "repeats the header"),
+        ("name,rate,\na,1,a note\n1,000,0.2", "line 3 .* more values"),
         ("name,rate\na,1\n#b,2", "line 3 .* starts with #"),
         ("name,rate\na,1\nb,2\nTotal,3", "line 4 .* total of 'rate'"),
         ("name,rate\n", "from 1 to"),

@@ -49,6 +49,7 @@ def begin(start, request, monkeypatch):
         ": <d/own.ini; rm d/own.ini",
         "x=$(cat d/own.ini); echo $x >d/own.ini",
         "echo more >>d/own.ini; echo new >d/own.ini",
+        "python3 -c \"f = open('d/own.ini', 'r+'); f.read(); f.truncate(0)\"",
         "mv d/own.ini moved; cat moved",
         "ln d/own.ini linked; cat linked; rm linked",
         "python3 -c \"import os; os.utime('d/own.ini')\"",

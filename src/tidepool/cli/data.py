@@ -26,7 +26,8 @@ def put(
 ) -> None:
     """Keep a file, a folder or what an address holds. Jobs with `--data pool:NAME` see it at /data/NAME.
 
-    It replaces any dataset of yours of that name. Jobs that were given the old one keep it.
+    It replaces any dataset of yours of that name, and keeps its campuses unless you name others.
+    Jobs that were given the old one keep it.
     """
     named = [each.strip() for text in campuses for each in text.split(",")]
     with progress_bar("Storing") as progress:

@@ -31,7 +31,7 @@ class Datasets:
         """Keep a file, a folder or what an address holds, in place of any dataset of yours of that name.
 
         Jobs name it as `pool:NAME` in `data`, and so may those of `group`. They are bound to `campuses`,
-        which for a copy of another dataset are by default its own.
+        which are by default those of a dataset that is copied, or else of the one that is replaced.
         """
         name, group = _checked(name), "" if group is None else group_name(group)
         campuses = (campuses,) if isinstance(campuses, str) else tuple(campuses)

@@ -136,6 +136,8 @@ def _names_in_script(text: str, sources: list[tuple[str, Path]]) -> Iterator[tup
             yield from (
                 (before, f"./{name}") for name in islice(_inputs_like(sources, pattern), _MOST_MATCHES)
             )
+        elif pattern == "*" and is_run:  # which fits tables too, so each must show that it is a script
+            yield from (("", name) for name in islice(_inputs_like(sources, pattern), _MOST_MATCHES))
 
 
 def _inputs_like(sources: list[tuple[str, Path]], pattern: str) -> Iterator[str]:

@@ -25,6 +25,7 @@ _AS_DISPLAYED = re.compile(  # 1,5 or 1.234,5 or 1 200 or (3), a typographic min
     r"[-+]?[\d.]+[,\xa0\u202f]\d[\d.,\xa0\u202f]*([eE][-+]?\d+)?|\([\d.,]+\)|\u2212[\d.,]+"
     r"|#(N/A|[A-Z/0]+[!?])"
 )
+_NUMBER = re.compile(r"[-+]?[\d.,]+([eE][-+]?\d+)?%?")
 _COMMENT = re.compile(r"#(?![0-9a-fA-F]{6,8}$)")  # and not a colour
 TOTAL = re.compile(r"(grand )?totals?:?", re.IGNORECASE)
 
@@ -101,18 +102,19 @@ def read_table(path: Path | str, templates: Sequence[str] = ()) -> Table:
     separator, start = find_header(text, path, lambda cells: len(wanted.intersection(map(str.strip, cells))))
     below = ((line, cells) for line, cells in records(text, separator, path) if line >= start)
     _, header = next(below, (0, []))
-    columns = [name.strip() for name in header]
+    columns = _without_spare([name.strip() for name in header])
     for name, count in Counter(filter(None, columns)).items():
         if count > 1:
             raise _invalid(f"{path}, line {start}: {count} columns are called {name[:80]!r}. Rename them.")
     table = Table([], [], str(path))
     for line, cells in islice(below, MAX_ARRAY + 1):
         table.places.append(place := f"{path}, line {line} (row {len(table.rows) + 1})")
-        if any(map(str.strip, cells[len(columns) :])):
+        if not _is_within(cells, len(columns), len(header)):
             raise _invalid(
-                f"{place} has more values than the header. Put quotes around one that has {separator!r}."
+                f"{place} has more values than the header. Put quotes around one that has {separator!r}, "
+                "or name every column."
             )
-        if len(columns) > 1 and [cell.strip() for cell in cells] == columns:
+        if len(columns) > 1 and _without_spare([cell.strip() for cell in cells]) == columns:
             raise _invalid(f"{place} repeats the header. Delete it.")
         table.rows.append({name: cell for name, cell in zip(columns, cells, strict=False) if name})
     _refuse_rows_that_are_no_jobs(table)
@@ -123,6 +125,17 @@ def read_table(path: Path | str, templates: Sequence[str] = ()) -> Table:
     for doubt in _doubts(table, used):
         log.warning("%s", doubt)
     return table
+
+
+def _without_spare(cells: list[str]) -> list[str]:
+    return cells[: max((at + 1 for at, cell in enumerate(cells) if cell), default=0)]
+
+
+def _is_within(cells: list[str], named: int, width: int) -> bool:
+    """A stray separator shifts a value into a spare column. Only words beside a number are surely a note."""
+    spare = [cell for cell in map(str.strip, cells[named:]) if cell]
+    is_a_note = named and spare and _NUMBER.fullmatch(cells[named - 1]) and not _NUMBER.fullmatch(spare[0])
+    return not spare or bool(is_a_note and not any(map(str.strip, cells[width:])))
 
 
 def find_header(text: str, path: Path | str, score: Callable[[list[str]], int]) -> tuple[str, int]:
@@ -175,7 +188,7 @@ def text_of(path: Path | str) -> str:
             raise TidepoolError(
                 Code.TOO_LARGE, f"{path} is over {MAX_FILE_BYTES >> 20} MB. Is it the right file?"
             )
-        return content.decode("utf-8-sig")
+        return re.sub("(?<![^\r\n])\ufeff", "", content.decode())  # each file of a `cat` may have a mark
     except OSError as error:
         raise _invalid(f"Cannot read {path}: {error.strerror}.") from None
     except UnicodeDecodeError as error:

@@ -89,6 +89,7 @@ class Datasets:
         self._rested_at[user] = rested_at
         self._outbox.boundary()
         number, old = self._outbox.issue(UPLOAD_COUNTER), self._of_user[user].get(name)
+        campuses = campuses or (old.campuses if old else ())
         new = Dataset(number, user, name, bundle, self._clock.wall, group, campuses)
         if old:
             self._retire(old)

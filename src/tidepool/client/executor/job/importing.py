@@ -18,6 +18,7 @@ from importlib.machinery import (
     PathFinder,
     SourceFileLoader,
 )
+from importlib.resources.readers import FileReader
 from importlib.util import spec_from_file_location
 from itertools import takewhile
 from pathlib import Path
@@ -25,7 +26,7 @@ from types import ModuleType
 
 from ...sent_files import SentFiles
 from .generators import SeededGenerators
-from .lacking import Lacking, stand_in
+from .lacking import NOT_HERE, Lacking, stand_in
 from .looks import Looks
 from .parcel import Imports
 from .setting_up import sets_a_library_up
@@ -56,7 +57,7 @@ class _Folder:
 
 class Importer(Loader):
     def __init__(self, imports: Imports, generators: SeededGenerators) -> None:
-        self._sources, self._imported, self._small_values, self._home, _ = imports
+        self._sources, self._imported, self._small_values, self._home, self._beside = imports
         self._generators, self._files = generators, SentFiles(os.getcwd())
         self._borrowed: dict[tuple[str, str], bytes | None] = {}  # the small values that an import wanted
         self._first = ""  # on the path as the calls find it
@@ -75,6 +76,19 @@ class Importer(Loader):
     def get_data(self, path: str) -> bytes:
         """Without this, `pkgutil.get_data` would give None."""
         return Path(path).read_bytes()
+
+    def get_resource_reader(self, name: str) -> object:
+        """Without this, `importlib.resources` would find a package empty.
+
+        It gets the job's copy if that is whole. Otherwise it gets the caller's path, where a look fails.
+        """
+        source, here = self._sources[name], Path(*name.split(".")).absolute()
+        here, home = here if source.is_package else here.parent, Path(source.file or "-")
+        names = [home.name, *(self._beside.get(str(home.parent)) or ())] if source.file else ["."]
+        is_whole = all(os.path.lexists(here / each) for each in names)
+        if not (is_whole or source.file):
+            raise Lacking(NOT_HERE.format(here))
+        return FileReader(SourceFileLoader(name, str(here / home.name if is_whole else home)))
 
     def import_all(self) -> None:
         for name in self._imported:
