@@ -23,6 +23,9 @@ State: partly fixed. Found by independent review of 0.5.0. See also [the earlier
 
 `test_a_signal_during_the_exit_changes_nothing` failed once under load, with an exit of 139. That was [8100](8100-an-end-judged-before-its-exit-was-heard.md).
 
-`test_an_open_still_waits_for_its_own_fifo[cat d/a-sh -c 'seq 3 >c'-only given another mode]` failed once at 54ed0062, under a load of about 40. The snapshot was declined because the waiter's count of sleeps had changed, which harms no job. What woke it was not traced, and the test was left as it is.
+`test_an_open_still_waits_for_its_own_fifo[cat d/a-sh -c 'seq 3 >c'-only given another mode]` failed once at 54ed0062, under a load of about 40. The snapshot was declined because the waiter's count of sleeps had changed, which harms no job. One cause gives just that, though nothing shows that it was this run's. The agent opens the FIFO to look for content, and closing it wakes the waiter. A child that another thread is starting has a copy of that descriptor, so the waking can come late. It is now closed after the last look at the counts, and a test in `tests/snapshot/test_fifo_waiters.py` forces the late copy.
+
+**Why `check` depended on the clock.** With three tests on one core, "saves when due" failed, and 18 others passed. `check` spaces its saves by a quarter of the plain run's time. That run had been starved, and the resumed one was not, so it ended before its second save fell due, and the verdict was that it may have started over.
+A job with a slow first start got that verdict on idle cores too. A job of files that outruns the gap is now restored again, and saved twice at once. The case "far quicker once it has begun" forces it. What is left is `--within`, which is time on the clock by design.
 
 **No test.** These are faults of tests, which show only by chance.

@@ -44,6 +44,11 @@ JOBS = {
     ),
     "exit 85": (f"{LOAD}; [ $n = 4 ] && exit; echo $n; echo $((n+1)) > n; exit 85", 0, "resumes properly"),
     "saves when due": (counting("echo $n", save=WHEN_DUE, leave=":"), 0, "to be its state"),
+    "and is far quicker once it has begun": (
+        counting("echo $n", f"[ -e n ] || sleep 3; {LOAD}", save=WHEN_DUE, leave=":"),
+        0,
+        "to be its state",
+    ),
     "forgets a sum": (counting("s=$((s+n))", end="echo $s > sum"), 1, "These results differ: 'sum'."),
     "leaves with 0 when a save is due": (
         counting("echo $n; sleep 0.1", save=WHEN_DUE.replace("85", "0"), leave=":", until=20),

@@ -1,12 +1,14 @@
 """A thread that waits in a FIFO's `open` through a snapshot still waits at that very FIFO."""
 
 import asyncio
+import os
 import time
 from contextlib import suppress
 
 import pytest
 
 from tidepool.drivers.interface import Declined
+from tidepool.drivers.snapshot import fifo_knocks
 from tidepool.drivers.snapshot.calls import Calls
 from tidepool.model.job import Cause
 
@@ -35,6 +37,22 @@ async def test_an_open_still_waits_for_its_own_fifo(start, change, waiter, partn
     first, path = CHANGES[change]
     script = f"{first}; move; sleep 0.2; mv {path} c; move; timeout 20 {partner} && wait"
     assert await through_moves(await start(AT_FIFO % waiter + script)) == "1\n2\n3\n"
+
+
+async def test_a_child_of_the_agent_with_a_copy_of_its_descriptors_declines_nothing(start, monkeypatch):
+    copies, holds, interrupt = [], fifo_knocks._holds_content, fifo_knocks.Knocks._interrupt
+
+    def once_it_has_executed(*arguments):
+        os.close(copies.pop())
+        interrupt(*arguments)
+
+    monkeypatch.setattr(fifo_knocks, "_holds_content", lambda it: copies.append(os.dup(it)) or holds(it))
+    monkeypatch.setattr(fifo_knocks.Knocks, "_interrupt", once_it_has_executed)
+    job = await start(AT_FIFO % "cat d/a" + "mv d/a c; move; seq 3 >c; wait")
+    assert await job.at_move()
+    await job.save()
+    job.go_on()
+    assert ((await job.finish()).stdout, copies) == ("1\n2\n3\n", [])
 
 
 async def test_two_may_wait_at_one_fifo_under_two_names(start):

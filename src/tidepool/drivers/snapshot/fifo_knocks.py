@@ -71,12 +71,16 @@ class Knocks:
         self._counts: dict[int, int] = {}  # of their sleeps, which only our knocks may raise
         self._seized: set[int] = set()
         self._knocked: set[Fifo] = set()
+        self._readers = ExitStack()  # closed last: that wakes waiters, and late if a new child has a copy
         self._listeners, self._deleted = set[int](), list[bytes]()
 
     def search(self) -> None:
         """Raises `Unknown` or `Disturbed`."""
         try:
-            self._search()
+            with self._readers:
+                self._search()
+            for thread in self._opens:
+                _asleep(thread)
         except Disturbed:
             raise
         except OSError as error:
@@ -169,10 +173,15 @@ class Knocks:
                 self._take_back(thread, stop, fifo)
         except OSError as error:
             raise Disturbed from error
-        if woken and not stops and _has_content(handle):
+        if woken and not stops and self._has_content(handle):
             self._with_content.add(fifo)
         self._counts |= {thread: _asleep(thread) for thread in woken.difference(stops)}
         return woken.union(stops)
+
+    def _has_content(self, handle: int) -> bool:
+        """Of a FIFO that no writer waits to open. Linux frees its pipe once nobody has it open or waits."""
+        self._readers.callback(os.close, reader := os.open(f"/proc/self/fd/{handle}", os.O_NONBLOCK))
+        return _holds_content(reader)
 
     def _check_counts(self) -> None:
         if any(_sleeps(thread) != self._counts[thread] for thread in self._opens):
@@ -223,15 +232,6 @@ class Knocks:
         if thread not in self._seized and not ptrace.ask(ptrace.SEIZE, thread, ptrace.MARK_CALL_STOPS):
             raise Unknown("that process cannot be traced")
         self._seized.add(thread)
-
-
-def _has_content(handle: int) -> bool:
-    """Of a FIFO that no writer waits to open. Linux frees its pipe once nobody has it open or waits there."""
-    reader = os.open(f"/proc/self/fd/{handle}", os.O_RDONLY | os.O_NONBLOCK)
-    try:
-        return _holds_content(reader)
-    finally:
-        os.close(reader)
 
 
 def _holds_content(pipe: int) -> bool:

@@ -139,7 +139,8 @@ class Runner:
         run = self._run
         await self._lay_inputs()
         first = gap if self._subject.spec.snapshots else 0.0  # or it would be saved before it had begun
-        for waits in ((first,), (gap, gap)):
+        rounds: list[tuple[float, ...]] = [(first,), (gap, gap)]
+        for waits in rounds:
             saves, halfway = len(run.saves), (time.monotonic() + deadline) / 2
             async with self._tracking(store) as tracker, self._instance() as sandbox:
                 for wait in waits:
@@ -149,7 +150,9 @@ class Runner:
                     await self._save(sandbox, tracker, store, min(time.monotonic() + longest, halfway))
                 await self._let_run(sandbox, min(time.monotonic() + gap / 4, halfway))  # work to be lost
             is_over = run.outcome and (not run.outcome.is_success or len(run.saves) == saves)
-            if not run.saves or is_over:
+            if is_over and run.outcome and run.outcome.is_success and run.saves and not first and any(waits):
+                rounds.append((0.0, 0.0))  # it outran `gap`, as when the plain run was kept from the CPU
+            elif not run.saves or is_over:
                 return await self._finish()
             await self._note_lost_end()
             await in_thread(self._restore, store, self._directory)
