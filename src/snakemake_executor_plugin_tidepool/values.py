@@ -9,7 +9,7 @@ import sys
 import sysconfig
 from argparse import Namespace
 from collections import OrderedDict
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Container, Iterable, Iterator
 from enum import EnumMeta
 from functools import cache, partial
 from itertools import chain, repeat
@@ -21,6 +21,7 @@ from snakemake_executor_plugin_tidepool.in_job import SNAKEFILE, bound_values, f
 from snakemake_executor_plugin_tidepool.paths import is_in
 from tidepool.client import sets
 
+_Orders = Container[tuple[object, ...]]
 Pickling = Callable[[object, dict[str, Any]], bytes | None]
 
 _LIMIT = re.compile(r"(mem|disk)(_mi?b)?|runtime")
@@ -75,7 +76,9 @@ def values_of(job: Any, made: set[Path], pickled: Pickling | None = None) -> dic
 
 def work_of(job: Any, made: set[Path]) -> bytes:
     """The values that decide what it makes, alike in every run. Snakemake too takes inputs in any order."""
-    values, scope = values_of(job, made, canonical), job.rule.run_func.__globals__
+    scope = job.rule.run_func.__globals__
+    orders = [tuple(each) for each in scope.values() if isinstance(each, set | frozenset)]
+    values = values_of(job, made, partial(canonical, from_sets=orders))
     inputs, places = values["input"]
     values["input"] = (
         set(inputs),
@@ -89,7 +92,7 @@ def work_of(job: Any, made: set[Path]) -> bytes:
         job.dag.workflow.workflow_settings.wrapper_prefix,
         job.dag.workflow.output_settings.benchmark_extended,
     )
-    config = _whole_or_in_parts(scope.get("config"), scope, set(), canonical)
+    config = _whole_or_in_parts(scope.get("config"), scope, set(), partial(canonical, from_sets=()))
     return canonical((values, config, str(settings)), {}) or os.urandom(16)
 
 
@@ -291,10 +294,13 @@ def _pickled(value: object, scope: dict[str, Any]) -> bytes | None:
     return file.getvalue()
 
 
-def canonical(value: object, scope: dict[str, Any]) -> bytes | None:
-    """A pickle that nothing loads. It is the same for equal values, whatever their order and sharing."""
+def canonical(value: object, scope: dict[str, Any], from_sets: _Orders | None = None) -> bytes | None:
+    """A pickle that nothing loads. It is the same for equal values, whatever their order and sharing.
+
+    With `from_sets`, a dictionary's order counts, unless it is one of those, which differ in every run.
+    """
     try:
-        _Canonical(file := io.BytesIO(), scope).dump(value)
+        _Canonical(file := io.BytesIO(), scope, from_sets).dump(value)
     except Exception:  # as for a value that holds itself
         return _pickled(value, scope)
     return file.getvalue()
@@ -329,15 +335,17 @@ class _Pickler(pickle.Pickler):
 
 
 class _Canonical(_Pickler):
-    def __init__(self, file: io.BytesIO, scope: dict[str, Any]) -> None:
+    def __init__(self, file: io.BytesIO, scope: dict[str, Any], from_sets: _Orders | None) -> None:
         super().__init__(file, scope)
+        self._from_sets = from_sets
         self._file, self.fast = file, True  # which leaves out whether two objects are one
 
     def persistent_id(self, value: Any) -> object:
         is_mapping = isinstance(value, dict) and type(value) is not OrderedDict
+        is_mapping = is_mapping and (self._from_sets is None or tuple(value) in self._from_sets)
         if not (is_mapping or isinstance(value, set | frozenset)):
             return self._classes.get(id(value))
-        inner, items = _Canonical(io.BytesIO(), {}), []
+        inner, items = _Canonical(io.BytesIO(), {}, self._from_sets), []
         inner._classes = self._classes
         for each in value.items() if is_mapping else value:
             inner._file.seek(0)
