@@ -3,7 +3,7 @@
     python -m drills.upgrade --old 1bfa6f5e [--new HEAD] [--brokers 3] [--hosts-first]
 
 Users keep the old client throughout. Long jobs of each kind run until the upgrade is over, short ones keep
-arriving, a queue flows that is never empty, and a long one waits for a lab that is drained. It needs
+arriving, a queue keeps flowing, and a long one waits for a lab that is drained. It needs
 TIDEPOOL_TEST_IMAGE for its VMs.
 """
 
@@ -41,6 +41,7 @@ LAST_SECONDS = 30.0  # in which every long job must have been told where to fini
 SHORT_SECONDS = 2.0
 QUEUED_TASKS = 500  # besides the backlog's
 FLOWING_ARRAYS, FLOWING_TASKS = 3, 8  # more than the pool has slots for, even without the oldest array
+FLOWING_SECONDS = 2  # of each task, so that they end no faster than they are replaced
 GATE = "gate"  # the lab, and its label, for which the queue waits
 HELD_VM_SECONDS = 90.0  # it is held at its first save
 SETTLE_SECONDS = 3.0  # after each step, so that each mixture of versions has to work
@@ -116,15 +117,16 @@ class Drill:
         self._check(held_vm, HELD_VM_SECONDS, self.old("logs", held_vm, "-f"))
         self._check_the_end(jobs)
 
-    def _queue_an_array(self, tasks: int, *flags: str) -> str:
+    def _queue_an_array(self, tasks: int, *flags: str, seconds: int = 0) -> str:
         needs = f"--array={tasks}", "--memory=64MB", "--disk=64MB", "--result=out", *flags
-        return self.old("submit", *needs, "--", "sh", "-c", "echo $TIDEPOOL_TASK >out").strip()
+        script = f"sleep {seconds}; echo $TIDEPOOL_TASK >out"
+        return self.old("submit", *needs, "--", "sh", "-c", script).strip()
 
     def _keep_the_queue_flowing(self) -> None:
         arrays: deque[str] = deque()
         while arrays or not self._upgraded.is_set():
             while len(arrays) < FLOWING_ARRAYS and not self._upgraded.is_set():
-                arrays.append(self._queue_an_array(FLOWING_TASKS))
+                arrays.append(self._queue_an_array(FLOWING_TASKS, seconds=FLOWING_SECONDS))
             if arrays:
                 self._check_array(arrays.popleft(), FLOWING_TASKS)
                 self._flowed += FLOWING_TASKS

@@ -23,6 +23,12 @@ The third left the controllers as the limit. A fourth asks what doing less gains
 9. Why do jobs wait a minute after a reboot, which no simulation shows? Is it the leader?
 10. Do the promises, the failover's 5 s and rules 17 to 19 hold at this size?
 
+A fifth run looks for bugs, with a fresh seed. The fourth found two that no smaller run had shown, and the controller has changed again since.
+
+11. Do the promises hold at this size with sealed proposals on every copy, epochs that are lent at once, and moves that stop their jobs?
+12. Do the five changes that followed the fourth run help, and do [11306](bugs/11306-line-is-closed-before-its-hosts-call.md) and [11480](bugs/11480-one-unanswered-call-costs-a-last-capture.md) stay fixed?
+13. Can every repeated step be put down to a fault of that very job?
+
 ## How it is measured
 
 `twenty-thousand-day`, real, with seed 307956: 20,000 unchanged jobs of 14 to 17 minutes, 2,000 brief ones at 390 s, and 3,001 agents of eight slots. [`drills.spread`](../drills/README.md#on-many-machines) ran them on 120 VMs with 474 cores, of which the hosts had 440.
@@ -366,7 +372,7 @@ On a quiet VM, the code from before the speed work (1f9f2dd8) and after it (db88
 So the controller does half the work, where a third was the aim. Lost time hardly moved, since this small pool was waiting for links and not for its controller.
 
 **The power-off's tail was three times as long.** Some dozens of jobs booked slots behind another campus's thin uplink: [11705](bugs/11705-restore-queues-afar-though-it-could-share.md). Its fix came after this commit, which was overlooked, so the tail was listed as open for a while. At aac87729 the same three seeds gave 27.6, 27.3 and 26.0 s, in one run each.
-In two runs, the jobs that were still down 144 s after the reboot were mostly being restored in the large lab, away from their own hosts.
+The jobs that were still down 144 s after the reboot had shared hosts since the power-off. Their own hosts came back with every slot taken, so some 120 queued for the large lab's link, which passed 1.3 a second. They could share again, but jobs that compute would lose as much time that way.
 
 Seven hours of the teaching week's twin, on the fresh seeds 159201 to 159203, lost 3.21, 2.04 and 2.08% at 11f3f143. Before the speed work they lost 3.27, 1.97 and 2.02, and with 0.6.0 3.59, 2.06 and 2.04. So the rise since 0.6.0 that three other seeds had shown does not hold on these.
 [The fault simulation](seeds-beside-the-speed-work.md) is no worse.
