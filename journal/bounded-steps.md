@@ -73,5 +73,6 @@ A census of real servers under load found almost no garbage among old objects: 2
 
 - The first step still reads each record once, and changes every job that has a slot: about 20 µs each.
 - The overview reads every started job: 0.1 s for 20,000.
+- A batch is one step: 8 µs for each parent that it names, which is up to a second. A round of dispatch takes as long for each size in the queue.
 - A rerun opens the volumes that 0.6.0 packed, or whose jobs differ in their limits: 4 µs a job. A resume also opens those with checkpoints, and all if the array reads `data` of other jobs: 18 µs a job.
 - A walk over everything still stops a controller whose memory has doubled, at most every six hours, and any server that is short of memory.

@@ -16,4 +16,4 @@ State: fixed for jobs that saved nothing. It is [not yet bounded](../bounded-ste
 
 **Cost.** About 60 bytes a volume.
 
-**Test.** The last of `tests/broker_core/test_core_many_reruns.py`.
+**Test.** `test_a_rerun_opens_only_the_volumes_whose_jobs_differ` in `tests/broker_core/test_core_many_reruns.py`.

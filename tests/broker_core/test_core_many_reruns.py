@@ -2,10 +2,11 @@
 
 import pytest
 
-from tests.broker_core.harness import Pool
+from tests.broker_core.harness import Pool, refused
 from tidepool.broker.core.jobs.archive import Archive
 from tidepool.broker.core.jobs.family import Family, Volume
 from tidepool.broker.core.jobs.parents import Parent
+from tidepool.model.errors import Code
 from tidepool.model.views import EditRequest, RerunRequest
 
 JOBS = 100
@@ -61,3 +62,38 @@ def test_a_rerun_opens_only_the_volumes_whose_jobs_differ(monkeypatch, resume):
     pool.core.exports.ask("ada", array, to_resume=resume)
     rerun = pool.core.admission.rerun("ada", array, RerunRequest(resume=resume))
     assert len(opened) < 1_000 and pool.record(f"{rerun.id}.0").time_limit == 900
+
+
+def test_to_wait_for_packed_jobs_opens_no_volume(monkeypatch):
+    pool = Pool()
+    pool.checking = False
+    singles, array = [pool.submit() for _ in range(64)], pool.submit(array=64)
+    for task in range(64):
+        pool.core.control.cancel("ada", f"{array}.{task}")
+    pool.wait(1)
+    refused(Code.NOT_FOUND, pool.submit, "bob", after=(singles[0],))
+    refused(Code.NOT_FOUND, pool.submit, "bob", after=(f"{array}.0",))
+    with monkeypatch.context() as patch:
+        patch.setattr(pool.core._jobs.archive, "_open", lambda _: pytest.fail("a volume was opened"))
+        child, held = pool.submit(after=tuple(singles)), pool.submit(after=(f"{array}.0",))
+    assert [pool.status(each).state for each in (child, held)] == ["queued", "held"]
+    pool.core.control.cancel("ada", singles[5])
+    pool.flush()
+    assert pool.status(child).state == "held"
+    pool.core.admission.rerun("ada", singles[5], RerunRequest())
+    pool.flush()
+    assert pool.status(child).state == "queued"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="11503: only alike jobs are summed up")
+def test_nor_does_a_rerun_read_each_packed_job_if_their_limits_differ(monkeypatch):
+    pool, opened, record = Pool(), [], Archive.record
+    pool.checking = False
+    array = pool.submit(array=640, time_limit=100)
+    for task in range(640):
+        pool.core.editor.edit("ada", f"{array}.{task}", EditRequest(time_limit=200 + task % 2))
+    pool.core.control.cancel("ada", array)
+    pool.wait(1)
+    monkeypatch.setattr(Archive, "record", lambda *arguments: opened.append(1) or record(*arguments))
+    pool.core.admission.rerun("ada", array, RerunRequest())
+    assert len(opened) < 100

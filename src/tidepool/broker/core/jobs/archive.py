@@ -20,7 +20,7 @@ from tidepool.broker.core.jobs.tally import Tally
 from tidepool.broker.core.outbox import Outbox
 from tidepool.broker.core.placement.directory import Demand
 from tidepool.broker.core.schema import Submission, Table
-from tidepool.model.ids import JobId, submission_of, task_of
+from tidepool.model.ids import JobId, UserName, submission_of, task_of
 from tidepool.model.job import FINAL_STATES, JobRecord, JobState
 
 FULL_AT_BYTES = 256 << 10  # before compression; with one more job, that still fits in one write
@@ -94,6 +94,9 @@ class Archive:
 
     def state_of(self, number: int) -> JobState | None:
         return volume.state if (volume := self._singles.get(number)) else None
+
+    def user_of(self, number: int) -> UserName | None:
+        return volume.group.user if (volume := self._singles.get(number)) else None
 
     def has_finished(self, number: int) -> bool:
         return self.state_of(number) in FINAL_STATES

@@ -49,6 +49,8 @@ class Dependencies:
         for each in spec.excerpts:
             paths[each.job].append(each.path)
         for name in spec.parents:
+            if self._jobs.is_packed_job_of(user, name):
+                continue
             family, record = self._jobs.owned(user, name)
             if name in read and not record and len(family.tasks) > MAX_GATHERED:
                 raise TidepoolError(

@@ -37,7 +37,8 @@ class Parent:
     def __init__(self, jobs: Jobs, name: JobId) -> None:
         self._jobs, self.name = jobs, name
         self.numbers = [int(submission_of(name))]  # of its submission, and of the reruns of its tasks
-        first = jobs.family(self.numbers[0])
+        needs_no_rerun = jobs.archive.state_of(self.numbers[0]) in (JobState.SUCCEEDED, JobState.QUEUED)
+        first = None if needs_no_rerun else jobs.family(self.numbers[0])  # which would open its volume
         self._has_tasks = first.is_array if first else "." in name
         self.is_array = self._has_tasks and "." not in name
         self.tasks: Sequence[int] = first.tasks if first and self.is_array else [task_of(name)]
@@ -54,7 +55,7 @@ class Parent:
                 for task in self.tasks_in(run):
                     self._reruns[task].append(run.number)
         self._pending: TaskSet = 1  # have yet to succeed. A single job counts as task 0.
-        self.failed: JobId | None = None if first else name  # one run that has no rerun
+        self.failed: JobId | None = None if first or needs_no_rerun else name  # one run that has no rerun
         if self.is_array:
             self._survey()
         else:

@@ -186,6 +186,16 @@ class Jobs:
             )
         return found
 
+    def is_packed_job_of(self, user: UserName, job: JobId) -> bool:
+        """It opens no volume."""
+        number, dot, task = job.partition(".")
+        if not _is_job_id(job):
+            return False
+        if not dot:
+            return self.archive.user_of(int(number)) == user
+        entry = family.records.get(int(task)) if (family := self.families.get(number)) else None
+        return isinstance(entry, Volume) and entry.group.user == user
+
     def to_change(self, user: UserName, job: JobId) -> tuple[Family, JobRecord | None]:
         """As `owned`."""
         found = self.owned(user, job)
