@@ -1,6 +1,6 @@
 # 10507: an uplink carried 120% of its budget
 
-State: fixed on real thin uplinks. The simulated figure is not traced.
+State: fixed on real uplinks. The simulated figure is not traced.
 
 **Found by** independent testing on a real pool, once. In a storm of saves, the uplink carried 120% for ten seconds, and passed its budget in three stretches of that run. Its campus had two unequal labs, no broker and a budget of 280 kB/s, which its saves, output and messages all shared.
 `drills/scenarios/uplinks-thin.toml` is built from that description, and reached 106%. Its jobs print next to nothing, which may be the difference.
@@ -19,11 +19,11 @@ State: fixed on real thin uplinks. The simulated figure is not traced.
 | And handshakes charged | 95% | 614 |
 
 **Weighed.** A fixed rate set aside is right for only one rate of saves. Booking on every uplink would send a new roster to all controllers whenever a failover's burst changed a booking.
-So it is done only under a budget of 3 MB/s. Above that, the tenth that is never granted is 300 kB/s or more, and is taken to be enough. That was not measured.
+So it was first done only under a budget of 3 MB/s. Above that, messages now count at up to half the budget's rate between two counts, so a steady flow is booked and a hello is not. That was run only on the core.
 
 **Cost.** The saves that the link had no room for, as in the table.
 
-**Test.** `test_controllers_messages_are_booked_on_a_thin_uplink_that_sets_nothing_aside`. Only the scenario shows the handshake's part.
+**Test.** `test_controllers_messages_are_booked_on_an_uplink_that_sets_nothing_aside`. Only the scenario shows the handshake's part.
 
 ## The simulated uplink
 

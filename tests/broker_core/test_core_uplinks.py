@@ -123,14 +123,25 @@ def test_a_flood_of_requests_and_a_catch_up_together_leave_room_for_saves(pool):
     assert forward(pool, 1, {"two": (9000, 9000)}) == (875, 375)
 
 
-@pytest.mark.parametrize(("uplink", "booked"), [(2500, (250, 125)), (10**7, (0, 0))])
-def test_controllers_messages_are_booked_on_a_thin_uplink_that_sets_nothing_aside(uplink, booked):
+@pytest.mark.parametrize(("uplink", "booked"), [(2500, (250, 125)), (10**7, (10**6, 500_000))])
+def test_controllers_messages_are_booked_on_an_uplink_that_sets_nothing_aside(uplink, booked):
     pool = Pool()
     pool.core.members.apply_plans([CampusPlan("north", uplink=uplink)])
     pool.core.members.add(Member("two", Role.BROKER, "south", address="two:1"))
     pool.core.members.add(Member("talker", Role.SITE, "north"))
     pool.flush()
     assert forward(pool, 6, {"talker": (uplink * 280 // 2500, uplink * 150 // 2500)}, leader="two") == booked
+
+
+def test_a_hello_on_a_wide_uplink_books_nothing():
+    pool = Pool()
+    pool.core.members.apply_plans([CampusPlan("north", uplink=10**7)])
+    pool.core.members.add(Member("two", Role.BROKER, "south", address="two:1"))
+    pool.core.members.add(Member("talker", Role.SITE, "north"))
+    forward(pool, 1, {}, leader="two")
+    pool.wait(0.1)
+    pool.core.uplinks.book_forwarded("two", {"talker": (5 * 10**6, 5 * 10**6)})
+    assert forward(pool, 1, {}, leader="two") == (0, 0)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="7406: reads are neither paced nor all booked")

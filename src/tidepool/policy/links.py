@@ -99,9 +99,13 @@ def _without_messages(plan: CampusPlan) -> float:
     return _less_messages(plan.uplink * plan.share, MESSAGES_RATE * plan.links_brokers)
 
 
-def books_messages(plan: CampusPlan) -> bool:
-    """Whether controllers' messages are measured and booked there. A wider uplink has room left for them."""
-    return not plan.links_brokers and plan.uplink * plan.share * MESSAGES_SHARES[1] < MESSAGES_RATE
+def messages_to_book(plan: CampusPlan, count: int, seconds: float) -> int:
+    """Of so many bytes of controllers' messages. A wide uplink has room left for a burst, such as a hello."""
+    if plan.links_brokers:
+        return 0
+    budget = plan.uplink * plan.share
+    is_thin = budget * MESSAGES_SHARES[1] < MESSAGES_RATE
+    return count if is_thin else min(count, round(budget * seconds / 2))
 
 
 def left_for_vaults(plan: CampusPlan, granted: float, booked: float = 0.0) -> float:

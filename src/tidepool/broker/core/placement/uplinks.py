@@ -15,8 +15,8 @@ from tidepool.broker.core.settings import Clock
 from tidepool.model.ids import CampusName
 from tidepool.model.views import Role
 from tidepool.policy.links import (
-    books_messages,
     left_for_vaults,
+    messages_to_book,
     rate_for_forwarding,
     rate_for_ledger,
     rate_for_vaults,
@@ -78,11 +78,12 @@ class UplinkDivider:
     def book_forwarded(self, leader: str, counts: Mapping[str, tuple[int, int]]) -> None:
         """Has the controllers keep free what followers' requests and their answers take, as none may wait.
 
-        Likewise for controllers' own messages, on an uplink that is thin and sets nothing aside for them.
+        Likewise for controllers' own messages, on an uplink that sets nothing aside for them.
         `counts` are those bytes since the last call, by node. Call it several times a second.
         """
         now, campuses = self._clock.now, self._campuses() if counts else {}
-        kept, self._counted_at = exp((self._counted_at - now) / AVERAGE_SECONDS), now
+        seconds, self._counted_at = now - self._counted_at, now
+        kept = exp(-seconds / AVERAGE_SECONDS)
         crossed: Counter[Way] = Counter()
         sites = {member.name: member.campus for member in self._members.of_role(Role.SITE)} if counts else {}
         for node, (asked, answered) in counts.items():
@@ -90,8 +91,10 @@ class UplinkDivider:
                 there := campuses.get(node) or sites.get(node, here)
             ) != here:
                 for campus, out, back in ((there, asked, answered), (here, answered, asked)):
-                    if node in campuses or books_messages(self._members.plan(campus)):
-                        crossed.update({Way(campus, False): out, Way(campus, True): back})
+                    for way, count in ((Way(campus, False), out), (Way(campus, True), back)):
+                        plan = self._members.plan(campus)
+                        if count := count if node in campuses else messages_to_book(plan, count, seconds):
+                            crossed[way] += count
         for way in crossed.keys() | self._forwarding.keys():
             each = self._forwarding.setdefault(way, _Forwarding())
             each.rate = each.rate * kept + crossed[way] / AVERAGE_SECONDS
