@@ -8,6 +8,8 @@ State: fixed.
 
 **Fix.** The capture for a hold is the instance's last, be the hold its user's or the pool's. It is sent for up to five minutes, however little work it has. If the job is released before that, it goes on from the capture as after a reclaim.
 
-**Cost.** The job is shown as `restoring` until it is held. A host of 0.6.0 runs on.
+The first version left `history` calling the time of the save work that was lost, since each save cleared the time of the stop. A rescue's save now keeps it.
+
+**Cost.** The job is shown as `restoring` until it is held. A host of 0.6.0 runs on, as does a job that takes over 20 s to be captured.
 
 **Test.** `tests/site/test_site_slow_moves.py`: a hold over thin links repeats nothing either.

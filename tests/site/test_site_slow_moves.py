@@ -121,6 +121,8 @@ def test_a_hold_over_thin_links_repeats_nothing_either(seconds, is_released_earl
         pool.until(lambda: not first.is_executing, 600)
     else:
         pool.until_state(job, "held", 600)
+        [held] = history(pool, job)
+        assert held.ended == "held by its owner" and held.unsaved_seconds < 1
     pool.call(lambda core: core.control.release("ada", job, ReleaseRequest()))
     pool.until(lambda: len(pool.starts(job)) == 2, 600)
     assert pool.starts(job)[1].began_with == first.lines

@@ -46,7 +46,7 @@ from tidepool.model.job import (
     beyond,
     chain,
 )
-from tidepool.model.notes import MAX_CODE, can_be_said, with_note
+from tidepool.model.notes import MAX_CODE, as_noted, can_be_said, with_note
 from tidepool.model.reasons import Reason
 from tidepool.model.site_messages import (
     Action,
@@ -70,6 +70,7 @@ from tidepool.model.spec import JobSpec, Resources
 
 MAX_HOLDERS = 64
 MAX_FAULTS_KEPT = 16
+_OF_RESCUES = (Reason.RESCUING, Reason.SAVING_AFTER_RECLAIM)
 UPLOADS_LOST = "its latest output or results went to a broker's disk that the pool has since lost"
 
 
@@ -328,6 +329,8 @@ class Changes:
             new = replace(new, state=record.state, lost_at=record.lost_at, is_cut_off=record.is_cut_off)
         else:
             new = line.with_trials(new, ())
+            if record.reason_code in _OF_RESCUES and not proposal.end:  # its runner does not go on
+                new = as_noted(new, record)
         if growth and growth > self._storage.quota_left(record.user):
             return replace(_held_for(new, Outcome(Cause.OVER_QUOTA)), version=new.version)
         return new

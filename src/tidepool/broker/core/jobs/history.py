@@ -135,9 +135,15 @@ class Histories:
             ended = replace(ended, ran_seconds=max(ran, new.ran_seconds - old.ran_seconds))
         if outcome:
             return replace(ended, ended=clipped(why), cause=outcome.cause, exit_code=outcome.shown_code)
-        if old.lost_at and new.state in (JobState.HELD, JobState.CANCELLED):
+        if old.lost_at and new.state in (JobState.HELD, JobState.CANCELLED) and not self._only_stands(old):
             return replace(ended, ended=clipped(f"its host was lost; then: {why}"))
         return replace(ended, ended=clipped(why))
+
+    def _only_stands(self, record: JobRecord) -> bool:
+        """The agent that started its runner is still there, and has stopped it for a last save."""
+        assert record.runner is not None
+        host = self._directory.lines[record.runner.host]
+        return host.state.is_lent and record.runner.ticket.startswith(f"{host.run}-")
 
     def _discarded(self, ended: InstanceView, old: JobRecord, new: JobRecord, why: str) -> InstanceView:
         """A trial whose work will never count."""
