@@ -1,9 +1,14 @@
 """What forked workers share is saved once, and still comes back as each had it."""
 
 import asyncio
+import os
+
+import pytest
 
 from tests.snapshot.test_memory import TOOLS
+from tidepool.checkpoint.tables.arrays import np
 from tidepool.drivers.sandbox.guards import counting, usage
+from tidepool.drivers.snapshot.memory import frames, sharing
 from tidepool.host.inspection.processes import Meter
 from tidepool.model.job import Cause, ResourceUse
 
@@ -45,7 +50,45 @@ time.sleep(1000)
 """
 
 
-async def test_every_way_of_changing_shared_pages_is_seen(start):
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root sees physical pages")
+async def test_their_numbers_spare_most_reading_and_give_the_same_shares(start, monkeypatch):
+    compared, lenders, find, found = [], sharing._lenders, sharing._find_lenders, []
+
+    def counted(memories, all_places):
+        compared.append(sum(map(sharing.size_of, all_places)))
+        return lenders(memories, all_places)
+
+    def in_both_ways(spaces, places):
+        with monkeypatch.context() as patch:
+            patch.setattr(sharing, "find_twins", lambda *_: [{}] * len(spaces))
+            found.append(find(spaces, places))
+        found.append(find(spaces, places))
+        return found[-1]
+
+    monkeypatch.setattr(sharing, "_lenders", counted)
+    monkeypatch.setattr(sharing, "_find_lenders", in_both_ways)
+    job = await start(python=PROGRAM)
+    for _ in "12":
+        assert await job.at_move()
+        await job.save()
+        job.go_on()
+        slow, quick = (
+            [{key: its.tolist() for key, its in each.items()} for each in way] for way in found[-2:]
+        )
+        assert slow == quick and compared[-1] < compared[-2] / 3, compared
+
+
+def test_a_number_that_passed_to_another_page_between_two_looks_is_not_believed(monkeypatch):
+    answers = {0: [[5, 6], [9, 6]], 1: [[5, 6]]}
+    monkeypatch.setattr(frames, "_numbers", lambda file, *_: np.array(answers[file].pop(0), np.uint64))
+    [(process, first, spans)] = frames._twins_between([0, 1], [np.array([[100, 102]])] * 2, 100, 102)
+    assert (process, first, spans.tolist()) == (1, 0, [[101, 102]])
+
+
+@pytest.mark.parametrize("sees_numbers", [False, True])
+async def test_every_way_of_changing_shared_pages_is_seen(start, monkeypatch, sees_numbers):
+    if not sees_numbers:
+        monkeypatch.setattr(frames, "_NUMBER", np.uint64(0))
     job = await start(python=PROGRAM)
     for is_last in (False, True):
         assert await job.at_move()

@@ -181,7 +181,7 @@ class Collector(Server):
                 within = _within(space.mappings, shared)
                 places = shared + bases[name][within, None]
                 places = union([places[is_heritable[within] & (places[:, 0] < MOST_FAMILIES * FAMILY_PAGES)]])
-            candidates[name] = space.memory, places
+            candidates[name] = space, places
         shares = find_shares(candidates)
         for name, space in spaces.items():
             self._add_process(name, space, *found[name], shares[name], bases[name])

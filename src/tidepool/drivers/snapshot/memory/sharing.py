@@ -1,12 +1,13 @@
 """Finds the pages that forked processes still share, so that each is saved and restored once.
 
-Only root is told which physical page is which. But the kernel says which pages have another user, and those
-are compared with the other processes' at the same place. A place has a version for each content, since a
-parent may rewrite it between forks.
+Only root is told which physical page is which (frames.py). But the kernel tells anyone which pages have
+another user, and those are compared with the other processes' at the same place. A place has a version for
+each content, since a parent may rewrite it between forks.
 """
 
 from __future__ import annotations
 
+import os
 from collections import defaultdict
 from dataclasses import dataclass, field
 
@@ -18,11 +19,14 @@ from tidepool.checkpoint.tables.spans import (
     Spans,
     common,
     no_spans,
+    outside,
     pages_of,
     size_of,
     union,
 )
+from tidepool.drivers.snapshot.memory.frames import find_twins
 from tidepool.drivers.snapshot.memory.index import FAMILY_PAGES
+from tidepool.drivers.snapshot.memory.residence import Space
 
 LEAST_PAGES = 256  # of a process, to be worth comparing
 _CELL, _NOBODY, _VERSION_BYTES = 32, -1, 24  # as in native.c
@@ -42,22 +46,36 @@ class Share:
         return union([self.zeros, *self.borrowed.values()]) if self.borrowed else self.zeros
 
 
-def find_shares(candidates: dict[str, tuple[int, Spans]]) -> dict[str, Share]:
-    """For each process, the descriptor of its memory and the places that it may share."""
-    sizes = {name: size_of(places) for name, (_, places) in candidates.items()}
-    wanted = {name: candidates[name][1] for name in sizes if sizes[name] >= LEAST_PAGES}
+def find_shares(candidates: dict[str, tuple[Space, Spans]]) -> dict[str, Share]:
+    """Given each process, and the places that it may share."""
+    wanted = {name: places for name, (_, places) in candidates.items() if size_of(places) >= LEAST_PAGES}
     contested = _in_several(list(wanted.values()))
     wanted = {name: spans for name in wanted if len(spans := common(wanted[name], contested))}
     names, shares = list(wanted), {name: Share() for name in candidates}
-    all_lenders = _lenders([candidates[name][0] for name in names], list(wanted.values())) if names else []
-    for (name, places), lenders in zip(wanted.items(), all_lenders, strict=True):
-        share = shares[name]
-        for lender, spans in _by_lender(places, lenders).items():
+    found = _find_lenders([candidates[name][0] for name in names], list(wanted.values())) if names else []
+    for name, by_lender in zip(names, found, strict=True):
+        for lender, spans in by_lender.items():
             if lender == _NOBODY:
-                share.zeros = union([spans])
+                shares[name].zeros = spans
             elif names[lender] != name:
-                share.borrowed[names[lender]] = union([spans])
+                shares[name].borrowed[names[lender]] = spans
     return _with_lent(shares)
+
+
+def _find_lenders(spaces: list[Space], all_places: list[Spans]) -> list[dict[int, Spans]]:
+    """For each process, its places by lender. A page that is known to be an earlier one's is not read."""
+    all_twins: list[dict[int, Spans]] = [{}] * len(spaces)
+    if os.geteuid() == 0:
+        all_twins = find_twins([each.pagemap for each in spaces], all_places)
+    rest = [outside(places, union(its.values())) for places, its in zip(all_places, all_twins, strict=True)]
+    found = list(map(_by_lender, rest, _lenders([each.memory for each in spaces], rest)))
+    for own, twins in zip(found, all_twins, strict=True):
+        for first, places in twins.items():
+            for lender, theirs in found[first].items():
+                if len(spans := common(places, theirs)):
+                    own[lender] = np.concatenate([own.get(lender, no_spans()), spans])
+        own |= {lender: union([spans]) for lender, spans in own.items()}
+    return found
 
 
 def _with_lent(shares: dict[str, Share]) -> dict[str, Share]:
@@ -100,6 +118,8 @@ def _lenders(memories: list[int], all_places: list[Spans]) -> list[Array]:
 
 
 def _by_lender(places: Spans, lenders: Array) -> dict[int, Spans]:
+    if not len(places):
+        return {}
     ends = np.cumsum(places[:, 1] - places[:, 0])
     stops = np.union1d(np.flatnonzero(lenders[1:] != lenders[:-1]) + 1, ends)
     starts = np.append(0, stops[:-1])
