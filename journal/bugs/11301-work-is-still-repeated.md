@@ -31,6 +31,8 @@ At 8aa0e697, `--seeds 159307015 --long-jobs` is of this kind too: the next contr
 
 **Cost.** Each such order and report is longer by a proposal. A host keeps the seal only in memory, and one of 0.6.0 keeps none.
 
+The host of seed 157007030 had left within two seconds, and took an open connection for having been heard. A controller now answers a host that it will await with a `Stay` of no time, and an unanswered host stays six seconds, which covers a failover. Under a controller of 0.6.0 each reboot takes that much longer.
+
 ## Fixed: a parked capture outlives the peer's draft
 
 In seed 157047021 a job resumes on its own host after a reboot, and that host loses power 20 s later, before its origin has reached a holder. Naming the parked capture as the draft had outlived the one on a peer, so the job goes back to its save.
@@ -44,7 +46,7 @@ The same holds for any origin, parked or not. A paused trial is awaited for the 
 
 **Checks that changed.** The fault simulation let a trial descend only from a `draft`, and now also from a `skipped` that the record names. Three tests of a trial that has the only copy of much work now destroy the peer's draft first, as it had survived.
 
-**Tests.** `tests/site/test_site_second_faults.py`, and the seals in `tests/site/test_site_alone.py`. Seed 159307015 passes.
+**Tests.** `tests/site/test_site_second_faults.py`, and the seals in `tests/site/test_site_alone.py`. Seeds 2133, 157007030, 157047021 and 159307015 pass.
 
 ## A start beside a host that is off
 

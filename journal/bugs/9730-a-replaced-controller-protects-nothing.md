@@ -34,4 +34,6 @@ No promise broke in 300 seeds with `--cut-offs`, but hosts went back in only 12 
 
 **Wrong guess.** The first version never took effect. The later controller's `Welcome` lists only the controllers that have a broker, so hosts had forgotten the older one's address.
 
-It was not kept. It mends one case of four, and gives up rule 9's refusal of older generations for that. The other three need a controller that can rebuild a campus from its hosts: signed records and specs, and epochs that no ledger has lent it ([11210](11210-a-new-controller-has-no-epochs.md)).
+It was not kept. It mends one case of four, and gives up rule 9's refusal of older generations for that. The other three need a controller that can rebuild a campus from its hosts: signed records and specs, and epochs that no ledger has lent it.
+
+[`Borrow`](11210-a-new-controller-has-no-epochs.md) does not help, as it needs a broker. A restarted controller could keep its campus on its own disk, but an old disk would then give an epoch twice, against rule 7. That was not built.

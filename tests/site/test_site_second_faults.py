@@ -7,7 +7,7 @@ import pytest
 from drills.chaos.layout import MIB, grid
 from tests.chaos.scripted import Pool
 from tests.site.test_site_alone import cut_off
-from tests.site.test_site_reboots import new_pool, reboot, with_an_old_save
+from tests.site.test_site_reboots import new_pool, reboot, repeated, with_an_old_save
 from tidepool.broker.core.schema import Account
 
 
@@ -102,3 +102,13 @@ def test_a_parked_capture_that_waits_for_a_slot_outlives_no_draft_either():
     runner.power_off()
     pool.until(lambda: len(pool.starts(job)) == 2, 600)
     assert pool.starts(job)[1].origin.number >= draft.number
+
+
+def test_a_host_that_reboots_while_its_controller_is_paused_first_tells_the_next():
+    pool = Pool([*grid("north", 4, 1), *grid("south", 3, 1)], imitates_snapshots=True)
+    job = pool.saved_job(checkpoint_every=600.0)
+    pool.run(50)
+    [first] = pool.starts(job)
+    pool.controllers[f"{first.machine.desktop.campus}-site"].process.pause()
+    reboot(pool, first.machine)
+    assert repeated(pool, job) == 0

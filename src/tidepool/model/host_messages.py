@@ -402,7 +402,7 @@ class Persist(Message, frozen=True):
 
 
 class Stay(Message, frozen=True):
-    """To a host that `is_leaving`: wait so long, since the job is to be saved elsewhere."""
+    """To a host that `is_leaving`: wait so long, since the job is to be saved elsewhere. 0: it is awaited."""
 
     job: JobId
     seconds: float

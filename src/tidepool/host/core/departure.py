@@ -14,6 +14,7 @@ from tidepool.model.ids import JobId
 
 LEAVING_SECONDS = 20.0  # for which it waits for a job's next step
 ASKING_SECONDS = 2.0  # in which a controller can ask it to stay for another host's draft
+UNANSWERED_SECONDS = 6.0  # in which another controller would take over, and hear that it is to be back
 LONGEST_LEAVING_SECONDS = 600.0
 LONGEST_STAY_SECONDS = 1200.0  # in an erased lab. systemd forces a reboot after half an hour.
 
@@ -78,6 +79,9 @@ class Departure:
             and share.has_unsaved_copy
             and not self.resumes_here
         ):
+            return True
+        is_unanswered = self._asked_until == -inf and now < self._began + UNANSWERED_SECONDS
+        if is_heard and is_unanswered and self.resumes_here and instance and share.parked:
             return True
         # Otherwise the controller is given a while to ask for what is here.
         if instance and instance.is_being_captured and is_heard and has_vault and not self.resumes_here:

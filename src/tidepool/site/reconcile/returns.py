@@ -108,6 +108,8 @@ class Returns:
             is_quicker &= all(host.takes_more for host in holders) and not state.detector.are_many_due()
             # The choice to wait is final, since a save that is called off makes the next look quicker.
             if not is_quicker or job.run.awaited_since == runner.leaves_since:
+                if job.run.awaited_since != runner.leaves_since:
+                    state.order(runner, Stay(job.id, 0.0))  # it has been heard
                 job.run.awaited_since = runner.leaves_since
                 self._set_aside(job)
                 return True
