@@ -31,7 +31,7 @@ At 8aa0e697, `--seeds 159307015 --long-jobs` is of this kind too: the next contr
 
 **Cost.** Each such order and report is longer by a proposal. A host keeps the seal only in memory, and one of 0.6.0 keeps none.
 
-The host of seed 157007030 had left within two seconds, and took an open connection for having been heard. A controller now answers a host that it will await with a `Stay` of no time, and an unanswered host stays six seconds, which covers a failover. Under a controller of 0.6.0 each reboot takes that much longer.
+The host of seed 157007030 had left within two seconds, and took an open connection for having been heard. A controller now answers a host that it will await with a `Stay` of no time, and an unanswered host stays six seconds, which covers a failover. That is one more order for each job in a reboot, 14 in place of 13. Under a controller of 0.6.0 each reboot takes the six seconds.
 
 ## Fixed: a parked capture outlives the peer's draft
 

@@ -11,7 +11,7 @@ MOST = {
     "start": Counts(reports=3, orders=3, looks=5, writes=2),
     "save": Counts(reports=4, orders=8, looks=4, writes=1),
     "restore": Counts(reports=4, orders=5, looks=8, writes=2),
-    "reboot": Counts(reports=12, orders=13, looks=19, writes=3),
+    "reboot": Counts(reports=12, orders=14, looks=17, writes=3),
 }
 
 
