@@ -19,6 +19,9 @@ The job of 4.2 GB now pauses for 3.7 to 4.4 s, and came back with every page rig
 | A block for every page of 64 GB | A manifest could take 640 MB, and any peer may send one. 16 GB, however scattered, covers a desktop. |
 | Pack the pages side by side | A new page would move all later ones, which deltas find by their places. It needs a new format too. |
 
+**The job of 8.8 GB, again.** It ran once on three hosts that shared two cores, with 8 bytes of data in each page. Three pauses took 6.4 to 8.4 s, and a save about 30 s. Its state was 118 MB, and a delta 79 MB though it had written nothing there.
+It started on another host 10 s after its own was killed. After a later restore every page was right. Nothing was tried to make it quicker.
+
 **Cost.** A manifest may take 224 MB, and not 64. A host of 0.5.1 refuses a copy with more blocks than it could have saved.
 
 **Tests.** `tests/snapshot/test_scattered_pages.py`.

@@ -51,7 +51,7 @@ def pin(folder: Path = PINS) -> None:
 def disk_of(folder: Path) -> int | None:
     """The kernel's number for the whole disk that it is on."""
     with suppress(OSError):
-        device = folder.stat().st_dev
+        device = os.stat(folder).st_dev
         facts = Path(f"/sys/dev/block/{os.major(device)}:{os.minor(device)}").resolve()
         whole = facts.parent if (facts / "partition").exists() else facts
         major, minor = map(int, (whole / "dev").read_text().split(":"))
