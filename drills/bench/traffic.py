@@ -108,7 +108,7 @@ class Bench:
             time.sleep(max(0.0, start - time.time()))
             self._show_servers(options.seconds)
             lost = self._logged(Role.SITE, "Lost broker")
-            elections = f"{self._terms() - terms} elections ({terms - 1} in warming up)"
+            elections = f"{self._terms() - terms} elections ({terms - 2} in warming up)"  # SQLite had a term
             if options.failover:
                 self._fail_over()
             firsts = [each.get() for each in following]

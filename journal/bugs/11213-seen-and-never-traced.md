@@ -21,6 +21,8 @@ State: open.
 That run of 20,000 jobs also doubted 3 holders' claims and 37 users' charges. A later run raised both doubts again, and there [they were the checks' own](../doubts-at-full-size.md). The earlier record was not read again.
 The later run's 28 doubted statuses were sound too, but each came of a cut-off or a reclaim, so they do not explain the stampede's.
 
+**Growth, measured since.** A leader's core kept under 2 bytes a job over 3,000 jobs that ran, saved and were removed. A real broker of 64 MB had 370 with 6,000 connections open, and 124 after each of four such rounds. Neither leaks. Controllers were not measured, nor any run of hours.
+
 **No test.** No cause is known, and each came from a long run.
 
 [Checking the fixes](../checking-the-fixes.md) has three more that were seen once.

@@ -16,7 +16,7 @@ from tidepool.model import site_messages as site
 from tidepool.model.fleet import HostInfo, HostState
 from tidepool.model.job import ResourceUse
 from tidepool.model.reasons import Reason
-from tidepool.model.views import ReleaseRequest
+from tidepool.model.views import EditRequest, ReleaseRequest
 
 
 def restore(pool, backup, *listed, lacks_list=False, **more):
@@ -385,3 +385,14 @@ def test_with_no_list_a_job_goes_on_only_if_every_host_has_its_notes_of_ends(sin
         shown = (site.Witness(pool.core.stamp(), ends_since=each) for each in notes if each[1] is not None)
         pool.say(campus, site.Directory(lines), *shown)  # in a controller's order
     assert (give_back(pool, job, copy).state == "held") == (since != 1)
+
+
+@pytest.mark.parametrize("before", [None, 900])
+def test_a_lost_save_that_comes_late_undoes_no_edit_since_the_restore(before):
+    pool = Pool()
+    save(pool, job := pool.running(time_limit=before))
+    backup, latest = list(pool.ledger.items()), save(pool, job)
+    restore(pool, backup)
+    pool.core.editor.edit("ada", job, EditRequest(time_limit=500))
+    record = give_back(pool, job, latest)
+    assert (record.checkpoint, record.time_limit) == (latest.saved.checkpoint, 500)

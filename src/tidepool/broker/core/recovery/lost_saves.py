@@ -25,6 +25,7 @@ from tidepool.model.ids import CampusName, JobId
 from tidepool.model.job import (
     EPOCHS_PER_ERA,
     FINAL_STATES,
+    SEQUENCES_PER_ERA,
     CommittedSave,
     Gap,
     JobRecord,
@@ -160,7 +161,7 @@ class LostSaves:
         family, old = self._jobs.find(job) or (None, None)
         if not (family and old) or old.state in FINAL_STATES or old.runner:
             return
-        if (new := _with_limits(old, save, is_later)) != old:
+        if (new := _with_limits(old, save, is_later, _set_since(family, old, save, is_later))) != old:
             self._outbox.boundary()
             self._jobs.put(family, old, replace(new, version=old.version + 1))
 
@@ -196,7 +197,8 @@ class LostSaves:
         if any(gap.after.length <= gap.before.length for gap in gaps):
             return
         new = replace(old, saved=save.saved, output=save.output, gaps=gaps, holders=names, salvaged_end=None)
-        new = _with_limits(new, save, is_later=True)  # or the work that it saved may be past its old ones
+        # Or the work that it saved may be past its old ones.
+        new = _with_limits(new, save, is_later=True, kept=_set_since(family, old, save, is_later))
         read = submission.spec.read_jobs
         gathered = self._read_in_era_of(save, read) if submission.is_waiting else None
         if gathered is not None:
@@ -271,13 +273,22 @@ class LostSaves:
         self._jobs.amend(family, replace(started, held_for=None, rest=rest))
 
 
-def _with_limits(record: JobRecord, save: CommittedSave, is_later: bool) -> JobRecord:
+def _set_since(family: Family, record: JobRecord, save: CommittedSave, is_later: bool) -> set[str]:
+    """By hand, in a later era than the save's. A controller that `is_later` has seen those too."""
+    chosen = (*family.submission.chosen_at.items(), *record.chosen_at.items())
+    era = _epoch(save) // EPOCHS_PER_ERA
+    return {name for name, position in chosen if position // SEQUENCES_PER_ERA > era and not is_later}
+
+
+def _with_limits(record: JobRecord, save: CommittedSave, is_later: bool, kept: set[str]) -> JobRecord:
     """Earlier releases name none. One that was set after an older save is not lifted by that."""
     if not save.needs:
         return record
     limits = ReleaseRequest(save.needs.memory, save.needs.disk, save.needs.cores, save.time_limit)
+    limits = replace(limits, **dict.fromkeys(kept.intersection(limits.__struct_fields__)))
     needs, time_limit = raised(record.needs, record.time_limit, limits)
     is_lifted = is_later and save.time_limit is None and record.checkpoint == save.saved.checkpoint
+    is_lifted &= "time_limit" not in kept
     return replace(record, needs=needs, time_limit=None if is_lifted else time_limit)
 
 
