@@ -145,3 +145,21 @@ def test_after_a_failover_a_job_that_saves_often_does_not_wait_for_the_rest(monk
     pool.until(lambda: len(set(looks)) == 61)
     assert [job.id for job in dict.fromkeys(looks)].index(eager) < 40  # the ledger lists it last
     pool.until_saved(eager)
+
+
+def test_a_new_controller_keeps_slots_for_lost_jobs_that_it_has_yet_to_look_at(monkeypatch):
+    pool, program = Pool(grid("north", 4, 20)), Program(steps=3000, step_seconds=1)
+    array = pool.submit(program, array=70)
+    jobs = [f"{array}.{task}" for task in range(70)]
+    pool.until(lambda: not unsaved(pool, jobs))
+    for controller in pool.controllers.values():
+        controller.process.kill()
+    for job in (lost := jobs[-2:]):
+        pool.runner(job).pause()
+    queued = pool.submit(program, array=20)
+    slow_down(monkeypatch, first_after=0.5)
+    for controller in pool.controllers.values():
+        controller.start()
+    pool.run(40)
+    assert sum(bool(pool.starts(f"{queued}.{task}")) for task in range(20)) == 8
+    assert all(len(pool.starts(job)) == 2 for job in lost)

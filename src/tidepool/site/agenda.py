@@ -6,6 +6,7 @@ A job is filed once for each piece of news, so a turn costs the same however man
 import heapq
 from enum import IntEnum
 from itertools import count
+from math import inf
 
 from tidepool.model.fleet import HostState
 from tidepool.site.job import Job, RunPhase
@@ -72,6 +73,14 @@ class Agenda:
         return any(not job.run.candidate for job in self._still.places) or any(
             map(self._stands_still, unfiled)
         )
+
+    def unheard(self) -> set[Job]:
+        """Jobs that have yet to be found running, and whose runners have not called. They may be lost."""
+        state = self._state
+        if not state.detector.awaits_stragglers(-inf):
+            return set()
+        unseen = (job for job in (*self._others.places, *state.dirty) if job.run.phase is RunPhase.WAITING)
+        return {job for job in unseen if (runner := state.runner_of(job)) and not runner.in_touch}
 
     def file(self, job: Job) -> None:
         now, candidate = self._state.clock.now, job.run.candidate
