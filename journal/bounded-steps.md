@@ -69,6 +69,23 @@ A census of real servers under load found almost no garbage among old objects: 2
 | Marking in Python, between other work | Its set of addresses would take the most memory just when memory is short |
 | Collecting in a forked child | It would copy the heap, likewise |
 
+## A long step is a delay
+
+Each round of testing found another long step, so more must be expected. The harm came from what followed ([11730](bugs/11730-a-long-step-deposes-every-leader.md)): the leader was deposed before its write, and the next met the same request.
+Replacing a leader helps only if the fault is its own. So **a leader whose loop is computing is waited for.** Computing means that the loop's thread gets a tenth of a core, by its CPU clock.
+
+| Option | Verdict |
+|---|---|
+| Beat from the other thread while the loop computes, for up to 60 s | **Chosen.** A dead or paused leader has no such thread, and a blocked one uses no CPU. |
+| Allow every stuck loop more time | It breaks the 5 s for a blocked leader. |
+| Remember a request that deposed a leader, and refuse it | It needs a write before each request, refuses what is within the limits, and misses the leader's own chores. |
+| Beat to controllers from the other thread too | Their TLS connections belong to the loop. |
+| Controllers double their patience when the same leader takes them back | A flapping link looks the same. |
+| For a minute after a long step, the leader's beats ask for twice that much patience | **Chosen.** The first such step still costs the connections, and a repeated one does not. That matters if the step is the answer to a hello. Controllers dial the other brokers after 1.5 s as before, and follow an heir at once. |
+
+Costs: a leader in an endless loop is replaced after about 65 s, not 5. In the minute after a long step, a controller that is cut off goes on alone later, by twice that step.
+It does not cover one call that keeps the interpreter's lock for 1.5 s, such as a collection of garbage, since no thread runs then. Nor does it cover a controller's own long steps.
+
 ## Not yet bounded
 
 - The first step still reads each record once, and changes every job that has a slot: about 20 µs each.

@@ -2,6 +2,7 @@
 
 import asyncio
 from contextlib import asynccontextmanager
+from functools import partial
 
 import pytest
 
@@ -12,7 +13,7 @@ from tidepool.broker.core.placement.dispatch import Dispatcher
 from tidepool.broker.leadership import Leadership
 from tidepool.broker.ledger.interface import TermLost
 from tidepool.broker.signer import Signer
-from tidepool.broker.tasks import first_of, until
+from tidepool.broker.tasks import cancel_all, first_of, until
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.spec import JobSpec
 from tidepool.model.views import SubmitRequest, UserRequest
@@ -227,6 +228,23 @@ async def test_a_watcher_of_a_task_is_woken_by_a_change_to_its_array():
         watcher = await begin(leadership.watch(task, is_over, bool, 3600))
         await leadership.call(lambda core: core.control.cancel("ann", array))
         assert await watcher is True
+
+
+async def test_a_crowd_that_waits_for_one_job_does_not_read_it_in_one_turn(monkeypatch):
+    monkeypatch.setattr("tidepool.broker.leadership.CROWD_SECONDS", 1e6)
+    async with leading() as (leadership, _):
+        crowded, other, reads = await leadership.call(submit), await leadership.call(submit), []
+
+        def is_over(job, core):
+            reads.append(job)
+            return core.reports.status("ann", job).is_over
+
+        jobs = [crowded] * 20 + [other]
+        *crowd, lone = [await begin(leadership.watch(job, partial(is_over, job), bool, 3600)) for job in jobs]
+        reads.clear()
+        await leadership.call(lambda core: [core.control.cancel("ann", job) for job in (crowded, other)])
+        assert await lone and reads == [other]
+        await cancel_all(crowd)
 
 
 async def test_a_call_that_comes_just_before_a_term_is_answered_in_it():

@@ -12,6 +12,7 @@ from tidepool.broker.chores import ChoreFailed
 from tidepool.broker.core import Batch, BrokerCore, LinkId
 from tidepool.broker.inspections import Inspections
 from tidepool.broker.ledger.interface import WRITE_BYTES, WRITE_RECORDS, Term, TermLost
+from tidepool.broker.long_steps import LongSteps
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.host_messages import Inspected, Tail
 from tidepool.model.ids import JobId, submission_of
@@ -41,6 +42,7 @@ class CommitLoop:
         self.links: dict[LinkId, Channel[Any, ToSite]] = {}
         self.tails: dict[str, asyncio.Future[Tail]] = {}  # by the id of the question
         self.inspections = Inspections()
+        self.long_steps = LongSteps()
         self.stamp: Stamp | None = None  # of the latest durable write
         self.over = False
         self._core = core
@@ -92,6 +94,7 @@ class CommitLoop:
                 self.apply(lambda core: core.tick())
             due = time.monotonic() + TICK_SECONDS
             await asyncio.sleep(TICK_SECONDS)
+            self.long_steps.note_turn()
             if time.monotonic() > due + LAG_SECONDS:
                 with self._own_work():
                     self.apply(lambda core: core.note_lag())
@@ -159,6 +162,9 @@ class CommitLoop:
                 self._watchers[name].discard(changed)
                 if not self._watchers[name]:
                     del self._watchers[name]
+
+    def count_watchers(self, job: JobId) -> int:
+        return len(self._watchers.get(job, ()))
 
     async def committed(self) -> None:
         """Returns once all that has been decided so far is durable."""

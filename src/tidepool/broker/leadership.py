@@ -3,6 +3,7 @@
 import asyncio
 import ctypes
 import logging
+import random
 import secrets
 import time
 from collections.abc import Callable
@@ -39,6 +40,7 @@ TAIL_SECONDS = 1.5
 TRIM_SECONDS = 5.0
 DESERTED_SECONDS = 30.0
 STAND_BACK_SECONDS = 5.0  # for another broker to see that the term is vacant
+CROWD_SECONDS = 0.002  # for each other who waits for the same job: a few times what a reading costs
 LINGER_SECONDS = 1.0  # within the patience of a controller's dial and of a vault's question
 
 log = logging.getLogger(__name__)
@@ -140,6 +142,8 @@ class Leadership:
                 with suppress(TimeoutError):
                     async with asyncio.timeout(deadline - time.monotonic()):
                         await changed.wait()
+                        if others := commit_loop.count_watchers(job) - 1:  # or all would read in one turn
+                            await asyncio.sleep(random.uniform(0, others * CROWD_SECONDS))
 
     async def tail(self, user: UserName, job: JobId, stream: Stream, after: int) -> Tail | None:
         """What the job's runner has written past `after`. None if it has no runner that answers."""

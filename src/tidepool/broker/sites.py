@@ -58,6 +58,8 @@ class _Link:
         self._shown: Stamp | None = None
 
     async def run(self) -> None:
+        if self._commit_loop.long_steps.longest:  # the answer to its hello may be the next
+            self._send_beat()
         try:
             await first_of(self._listen(), self._beat())
         except TidepoolError as error:
@@ -110,9 +112,14 @@ class _Link:
         while self._beats_unheard <= SILENT_BEATS:
             await asyncio.sleep(SITE_BEAT_SECONDS)
             self._beats_unheard += 1
-            self._channel.send(Beat(SITE_BEAT_SECONDS, wants_answer=False))
+            self._send_beat()
             self._show_stamp()
         self._channel.abort("it has gone silent")
+
+    def _send_beat(self) -> None:
+        """After a long step, it asks for twice as much patience as that would have needed."""
+        every = max(SITE_BEAT_SECONDS, 2 * self._commit_loop.long_steps.longest / SILENT_BEATS)
+        self._channel.send(Beat(every, wants_answer=False))
 
     def _show_stamp(self) -> None:
         """Many writes, such as a queued job's, lead to no order that could carry their stamp (rule 15)."""

@@ -122,6 +122,7 @@ class Controller:
         self._dialling: set[Address] = set()
         self._leader: Channel[ToSite, FromSite] | None = None
         self._beats_unheard = 0
+        self._beat_due_in = SITE_BEAT_SECONDS  # as the leader last said
         self._leader_address: Address | None = None
         self._following = asyncio.Lock()
         self._searching = asyncio.Event()  # while there is no leader, or it is doubted
@@ -271,7 +272,7 @@ class Controller:
         while True:
             await asyncio.sleep(SITE_BEAT_SECONDS)
             self._beats_unheard += 1
-            if self._leader and self._beats_unheard > SILENT_BEATS:
+            if self._leader and self._beats_unheard * SITE_BEAT_SECONDS > SILENT_BEATS * self._beat_due_in:
                 self._leader.abort("it fell silent")
             elif self._leader:
                 self._leader.send(Beat(SITE_BEAT_SECONDS))
@@ -373,6 +374,7 @@ class Controller:
 
     async def _follow(self, channel: Channel[ToSite, Any], address: Address) -> None:
         self._leader, self._leader_address, self._beats_unheard = channel, address, 0
+        self._beat_due_in = SITE_BEAT_SECONDS
         self._searching.clear()
 
         def heard() -> None:
@@ -403,6 +405,8 @@ class Controller:
                         self._core.from_broker(message, time.monotonic())
                     elif message.wants_answer:
                         channel.send(Beat(SITE_BEAT_SECONDS))
+                    else:
+                        self._beat_due_in = message.next_in
                     if isinstance(message, Witness):
                         self._stamp_file.keep(message.revocations)
                     if isinstance(message, Roster):

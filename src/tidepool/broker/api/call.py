@@ -108,6 +108,12 @@ class Call:
             raise answer
         return answer
 
+    async def until(self, is_ready: Use[bool]) -> None:
+        """For work that the core does a slice of with each commit."""
+        commit_loop = self.leadership.commit_loop()
+        while not await commit_loop.peek(lambda core: is_ready(core, self._user(core))):
+            await commit_loop.committed()
+
     async def watch(self, read: Use[T], done: Callable[[T], bool], seconds: float) -> T:
         """Read again whenever the job in the path changes, until `done` or for `seconds` at most."""
         if not seconds:

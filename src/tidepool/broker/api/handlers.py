@@ -42,7 +42,7 @@ from tidepool.model.routes import (
 )
 from tidepool.model.spec import JobSpec
 from tidepool.model.upkeep import Drains, Platforms
-from tidepool.model.views import JobPage, JobView, Member, Request, Role
+from tidepool.model.views import JobPage, JobView, Member, Request, RerunRequest, Role, Submitted
 
 Handler: TypeAlias = Callable[[Call, Q], Awaitable[A]]
 HANDLERS: dict[Route[Any, Any], Handler[Any, Any]] = {}
@@ -111,6 +111,13 @@ async def _status(call: Call, query: StatusQuery) -> JobView:
     view, table, runner = await call.watch(read, lambda seen: is_news(seen[0]), query.wait)
     [view] = await with_rows(call, table, [view])
     return await live.with_use(call, runner, view) if runner else view
+
+
+async def _rerun(call: Call, request: RerunRequest) -> Submitted:
+    await call.until(lambda core, user: core.dependencies.is_ready_to_rerun(user, call.subject))
+    return await call.change(
+        routes.RERUN, request, lambda core, user: core.admission.rerun(user, call.subject, request)
+    )
 
 
 async def _tasks(call: Call, query: routes.TasksQuery) -> JobPage:
@@ -247,7 +254,7 @@ _serve(routes.FILE, live.file)
 _step(routes.SUBMIT, lambda core, user, _, request: core.admission.submit(user, request))
 HANDLERS[routes.SUBMIT_BATCH] = submit_batch
 _step(routes.ABANDON_UPLOADS, _abandon_uploads)
-_step(routes.RERUN, lambda core, user, job, request: core.admission.rerun(user, job, request))
+_serve(routes.RERUN, _rerun)
 _step(routes.EXPORT, lambda core, user, job, r: core.exports.ask(user, job, to_resume=r.to_resume))
 _step(routes.CHECKPOINTS, lambda core, user, job, q: core.exports.page(user, job, q.after, q.limit))
 _stop(routes.CANCEL, lambda control, user, job, by_admin, _: control.cancel(user, job, by_admin))

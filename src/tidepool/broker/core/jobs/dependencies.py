@@ -14,6 +14,7 @@ from tidepool.broker.core.jobs import long_changes, transitions
 from tidepool.broker.core.jobs.family import Family
 from tidepool.broker.core.jobs.parents import Parent, ParentIndex
 from tidepool.broker.core.jobs.records import Jobs
+from tidepool.broker.core.jobs.sums import Sums
 from tidepool.broker.core.jobs.task_sets import set_of
 from tidepool.broker.core.outbox import Outbox
 from tidepool.broker.core.schema import Submission
@@ -37,6 +38,7 @@ class Dependencies:
         self._children: defaultdict[JobId, dict[int, None]] = defaultdict(dict)
         self._parents: dict[JobId, Parent] = {}
         self._index = ParentIndex()
+        self._sums = Sums(jobs)
         self._changed_parents: dict[JobId, None] = {}
         self._to_review: dict[int, None] = {}
         jobs.on_change = self._note_change
@@ -103,11 +105,20 @@ class Dependencies:
                     f"array again, or name each job to read, as in job:{next(iter(runs.values()))}.",
                 )
 
+    def is_ready_to_rerun(self, user: UserName, job: JobId) -> bool:
+        """Ask after each commit until it is, and `require_unchanged` has little left to do."""
+        family = self._jobs.families.get(submission_of(job))
+        if family is None and self._jobs.is_packed_job_of(user, job):
+            family = self._jobs.numbered(int(job))
+        read = family.submission.gathered if family and family.submission.user == user else ()
+        parents = (Parent(self._jobs, name) for name in read if name in self._jobs.families)
+        return self._sums.are_ready([each for each in parents if each.has_succeeded()])
+
     def require_unchanged(self, gathered: dict[JobId, Bundle], spec: JobSpec) -> None:
         """A rerun sees what the first run saw, or is refused."""
         for name in spec.read_jobs:
             parent = Parent(self._jobs, name)
-            if name in gathered and not (parent.has_succeeded() and parent.gathered == gathered[name]):
+            if name in gathered and not (parent.has_succeeded() and self._sums.of(parent) == gathered[name]):
                 raise TidepoolError(
                     Code.CONFLICT, f"Results of {name}, which it read, have been removed. Submit a new job."
                 )
@@ -175,7 +186,7 @@ class Dependencies:
         raise TidepoolError(Code.FORBIDDEN, f"Job {child.number} does not read {job[:80]}.")
 
     def review(self) -> None:
-        for name in self._changed_parents:
+        for name in (*self._changed_parents, *self._sums.go_on()):
             self._to_review.update(self._children.get(name, ()))
         self._changed_parents.clear()
         left = REVIEWS_AT_ONCE
@@ -195,8 +206,9 @@ class Dependencies:
         if not self._hold_for(child, next((parent.failed for parent in parents if parent.failed), None)):
             return False
         child.awaited = next((parent.name for parent in parents if not parent.has_succeeded()), "")
-        if not child.awaited:
-            gathered = {name: self._parents[name].gathered for name in child.submission.spec.read_jobs}
+        read = [] if child.awaited else [self._parents[name] for name in child.submission.spec.read_jobs]
+        if not child.awaited and self._sums.are_ready(read):
+            gathered = {parent.name: self._sums.of(parent) for parent in read}
             since = self._outbox.floors.epoch if gathered else 0
             self._outbox.boundary()
             self._jobs.amend(

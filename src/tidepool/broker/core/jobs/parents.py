@@ -106,6 +106,11 @@ class Parent:
             if (run := self._decider(task := self.tasks[position])) and (found := self._jobs.find(run[0])):
                 yield JobResults(f"{self.name}.{task}" if self.is_array else "", run[0], found[1].results)
 
+    @property
+    def version(self) -> object:
+        """Once it has succeeded, its results change only if this does."""
+        return self.name, self.numbers[-1], len(self._runs), sum(run.removed for run in self._runs)
+
     @cached_property
     def gathered(self) -> Bundle:
         return summed(list(self.results()))
