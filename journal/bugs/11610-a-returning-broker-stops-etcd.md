@@ -15,7 +15,7 @@ A power cut closes no connection, so one stream was stuck in a write to a full s
 | A fixed wait after each start | It would slow every restart and upgrade. |
 | More patience in the leader | It would keep the term, and writes would still stop. |
 
-**Cost.** After a power cut of 8 s, the broker voted 5.1 and 5.4 s after its start, against 5.1 and 5.8 with the stall. No term was lost. After a quick restart the look takes 0.2 s.
+**Cost.** In that drill the broker voted 6.1 and 11.8 s after its start, against 5.1 and 5.8 with the stall, and no term was lost. Until it votes, the pool needs both of the others. After a quick restart the look takes 0.2 s.
 A firewall that drops packets for a closed port makes a quick restart wait the whole 15 s. The others remove a silent member themselves only after minutes, when its streams have long been closed.
 
 **Tests.** `tests/server/test_returning_member.py`. Only the drill shows the stall, as it needs a network that can lose power.
