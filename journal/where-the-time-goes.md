@@ -23,7 +23,7 @@ The third left the controllers as the limit. A fourth asks what doing less gains
 9. Why do jobs wait a minute after a reboot, which no simulation shows? Is it the leader?
 10. Do the promises, the failover's 5 s and rules 17 to 19 hold at this size?
 
-A fifth run looks for bugs, with a fresh seed. The fourth found two that no smaller run had shown, and the controller has changed again since.
+A fifth run looks for bugs, with a fresh seed. The fourth found two that no smaller run had shown, and the controller has changed again since. No cluster of full size could be had, so it leaves out two campuses: `eleven-thousand-day`.
 
 11. Do the promises hold at this size with sealed proposals on every copy, epochs that are lent at once, and moves that stop their jobs?
 12. Do the five changes that followed the fourth run help, and do [11306](bugs/11306-line-is-closed-before-its-hosts-call.md) and [11480](bugs/11480-one-unanswered-call-costs-a-last-capture.md) stay fixed?
