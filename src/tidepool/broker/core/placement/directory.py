@@ -48,6 +48,11 @@ class Demand(Struct, frozen=True, cache_hash=True):
         asked = spec.architecture, spec.runtime, spec.labels, spec.flavour, submission.features
         return cls(needs, *asked, data_disk, campuses=spec.campuses)
 
+    @property
+    def at_any_size(self) -> "Demand":
+        """The same offers suit all demands that have this in common."""
+        return replace(self, needs=Resources(), data_disk=0)
+
     def suited_by(self, offer: Offer) -> bool:
         return offer.can_run(self)
 

@@ -350,6 +350,7 @@ class _Places:
         self._left: dict[HostName, Room] = {}
         self._searches: dict[tuple[CampusName, Demand], Iterator[Place]] = {}
         self._roomiest: list[tuple[int, int, Offer]] | None = None
+        self._suited: dict[Demand, list[tuple[int, int, Offer]]] = {}  # those of them that suit a job's like
         for place in taken:
             self.take(place)
 
@@ -365,7 +366,12 @@ class _Places:
             free = (([room.free for room in rooms.values()], offer) for offer, rooms in offers if rooms)
             most = ((max(x.memory for x in each), max(x.cores for x in each), offer) for each, offer in free)
             self._roomiest = sorted(most, key=lambda each: -each[0])
-        for memory, cores, offer in self._roomiest:
+            self._suited.clear()
+        if not self._roomiest or demand.needs.memory > self._roomiest[0][0]:
+            return False
+        if (like := demand.at_any_size) not in self._suited:
+            self._suited[like] = [each for each in self._roomiest if demand.suited_by(each[2])]
+        for memory, cores, offer in self._suited[like]:
             if demand.needs.memory > memory:
                 break
             if demand.needs.cores <= cores and demand.met_by(offer):

@@ -3,9 +3,10 @@
 Each line is sorted out once, so that a round's work is not its lines times its jobs (rule 21).
 """
 
-from collections import defaultdict, deque
-from collections.abc import Callable
+from collections import Counter, defaultdict, deque
+from collections.abc import Callable, Iterator
 from functools import partial
+from itertools import chain
 
 from tidepool.broker.core.placement.directory import Demand, Directory
 from tidepool.broker.core.placement.reservations import Claimant, Reservations
@@ -16,6 +17,7 @@ from tidepool.policy.fair_share import FairQueue
 MOST_RESERVING = 8  # users in a round, since each has every host compared
 MOST_TRIES = 64  # to reserve, likewise. Those who are owed the most come first.
 MOST_LOOKS = 10_000  # at a line to sort it out, and again at a user's lines by all of a round's jobs
+MOST_OFFERS, MOST_OFFERS_A_USER = 40_000, 10_000  # that lines are compared with. Her oldest come first.
 
 
 class Overtaking:
@@ -37,6 +39,8 @@ class Overtaking:
         self._users: defaultdict[Demand, set[UserName]] = defaultdict(set)
         # Those that lack only room, by their user and the offers on which they could gather it.
         self._claims: dict[tuple[UserName, frozenset[Offer]], deque[Demand]] = {}
+        self._offers: dict[tuple[Demand, tuple[CampusName, ...]], set[Offer]] = {}  # that suit a job's like
+        self._compared, self._compared_in_all = Counter[UserName](), 0
         self._counted = self._sorted = self._served = self._tries = self._looks = 0
 
     def has_passed_another(self, user: UserName, demand: Demand) -> bool:
@@ -50,32 +54,43 @@ class Overtaking:
         """That user's job is about to overtake them. False if no host was kept."""
         if self._is_spent:
             return False
-        self._sort_out()
         self._looks += len(self._claims)
         served = self._served
-        for (other, offers), demands in self._claims.items():
-            is_owed = partial(self._is_ahead, other, user)
+        for other, offers in chain(list(self._claims), self._sort_out()):
+            is_owed, demands = partial(self._is_ahead, other, user), self._claims[other, offers]
             while demands and not self._is_spent and is_owed() and any(map(rival.met_by, offers)):
                 self._tries += 1
                 claimant, campuses = Claimant(other, demands[0]), self._open_to(demands[0])
                 self._served += self._reservations.reserve(claimant, campuses, is_owed)
                 if is_owed():  # so it can have no more in this round
                     demands.popleft()
+            if self._is_spent:
+                break
         return self._served > served
 
     @property
     def _is_spent(self) -> bool:
         return self._served >= MOST_RESERVING or self._tries >= MOST_TRIES or self._looks >= MOST_LOOKS
 
-    def _sort_out(self) -> None:
+    def _sort_out(self) -> Iterator[tuple[UserName, frozenset[Offer]]]:
+        """Only as many as are asked for, since each is compared with every offer."""
         for user, demand in self._queue.passed_over[self._sorted : MOST_LOOKS]:
             self._sorted += 1
-            campuses = [self._directory.campuses[campus] for campus in self._open_to(demand)]
-            offers = frozenset(offer for hosts in campuses for offer in hosts.free if demand.met_by(offer))
+            if self._compared[user] >= MOST_OFFERS_A_USER or self._compared_in_all >= MOST_OFFERS:
+                continue
+            names = tuple(self._open_to(demand))
+            campuses, compared = [self._directory.campuses[name] for name in names], 0
+            if (key := (demand.at_any_size, names)) not in self._offers:
+                free = set[Offer]().union(*(hosts.free for hosts in campuses))
+                self._offers[key], compared = set(filter(demand.suited_by, free)), len(free)
+            offers = frozenset(filter(demand.met_by, self._offers[key]))
+            self._compared[user] += (compared := compared + len(self._offers[key]))
+            self._compared_in_all += compared
             shown = (host for hosts in campuses for host, _ in hosts.hosts_for(demand))
             rooms = (host for host in shown if self._has_room(host, demand))
             if offers and not (self._may_fit(demand) and next(rooms, None)):
                 self._claims.setdefault((user, offers), deque()).append(demand)
+                yield user, offers
 
     def _is_ahead(self, user: UserName, other: UserName) -> bool:
         """One's own older jobs are too."""
