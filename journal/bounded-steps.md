@@ -88,6 +88,8 @@ It does not cover one call that keeps the interpreter's lock for 1.5 s, such as 
 
 ## Not yet bounded
 
+- [Parents times reruns of their whole array](bugs/11735-parents-times-whole-reruns.md), and [a campus's `Assign`](bugs/11736-a-campus-is-assigned-in-one-message.md).
+- A submission or a rerun surveys each array that it names, which is a pass over the records of one whose jobs ended in different ways.
 - The first step still reads each record once, and changes every job that has a slot: about 20 µs each.
 - The overview reads every started job: 0.1 s for 20,000.
 - A batch is one step: 8 µs for each parent that it names, which is up to a second. A round of dispatch takes as long for each size in the queue.

@@ -97,3 +97,16 @@ def test_nor_does_a_rerun_read_each_packed_job_if_their_limits_differ(monkeypatc
     monkeypatch.setattr(Archive, "record", lambda *arguments: opened.append(1) or record(*arguments))
     pool.core.admission.rerun("ada", array, RerunRequest())
     assert len(opened) < 100
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="11735: each parent lists all of its runs")
+def test_one_step_does_not_list_each_whole_rerun_for_each_parent(monkeypatch):
+    pool, looks, shares = Pool(), [], Parent.shares_tasks_with
+    pool.checking = False
+    array = last = pool.submit(array=1_000)
+    for _ in range(20):
+        pool.core.control.cancel("ada", last)
+        last = pool.core.admission.rerun("ada", array, RerunRequest()).id
+    monkeypatch.setattr(Parent, "shares_tasks_with", lambda *each: looks.append(1) or shares(*each))
+    pool.submit(after=tuple(f"{array}.{task}" for task in range(1_000)))
+    assert len(looks) < 10_000

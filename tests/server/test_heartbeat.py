@@ -57,6 +57,8 @@ async def test_a_leader_that_computes_goes_on_beating_but_not_for_ever(monkeypat
     monkeypatch.setattr(heartbeat, "LONGEST_STEP_SECONDS", 0.2 if is_endless else 600)
     monkeypatch.setattr(long_steps, "LEAST_SHARE", 1e-6)  # however busy the machine is
     async with beating() as beats:
+        while beats.acquire(blocking=False):
+            pass
         heard, heard_at = 0, time.thread_time()
         while heard < 60 and time.thread_time() < heard_at + 1:
             if beats.acquire(blocking=False):
