@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from drills.chaos.layout import MIB, grid
 from tests.chaos.scripted import Pool
 from tests.site.test_site_drains import drain
-from tests.site.test_site_furthest_work import history
+from tests.site.test_site_furthest_work import history, reclaim
 from tests.site.test_site_futile_work import north
 from tests.site.test_site_reboots import HEAVY
 from tidepool.model.fleet import CampusPlan, LabPlan
@@ -89,7 +89,7 @@ def test_an_old_order_stops_no_job():
     assert first.is_executing and first.machine.agent.core._capacity.instances[job].save.proposal
 
 
-def test_a_job_makes_drafts_while_its_copy_crosses_an_uplink():
+def crossing():
     plans = tuple(CampusPlan(name, uplink=MIB) for name in ("north", "south"))
     pool = Pool([*grid("north", 3, 1), *grid("south", 3, 1)], plans, imitates_snapshots=True)
     job = pool.saved_job(replace(HEAVY, size=100 * MIB, delta_size=MIB // 16), 600, checkpoint_every=10.0)
@@ -101,6 +101,20 @@ def test_a_job_makes_drafts_while_its_copy_crosses_an_uplink():
     pool.run(30)
     drain(pool, first.machine.node)
     pool.until(lambda: pool.status(job).at_risk_seconds > 60, 900)
+    return pool, job, first
+
+
+@pytest.mark.parametrize("then_hold", [False, True])
+def test_a_save_or_a_hold_is_met_while_a_copy_crosses_an_uplink(then_hold):
+    pool, job, first = crossing()
+    done = len(first.lines)
+    pool.call(lambda core: core.control.save("ada", job, then_hold=then_hold))
+    pool.run(10)
+    assert len(pool.oracle.output(pool.oracle.records[job])) >= done
+
+
+def test_a_job_makes_drafts_while_its_copy_crosses_an_uplink():
+    pool, job, first = crossing()
     view = pool.status(job)
     assert view.draft_age_seconds is not None and view.draft_age_seconds < 20
     pool.until(lambda: len(pool.starts(job)) == 2, 900)
@@ -127,3 +141,28 @@ def test_a_hold_over_thin_links_repeats_nothing_either(seconds, is_released_earl
     pool.until(lambda: len(pool.starts(job)) == 2, 600)
     assert pool.starts(job)[1].began_with == first.lines
     pool.finish(job)
+
+
+@pytest.mark.parametrize("stop", ["hold", "reclaim"])
+def test_a_last_capture_is_saved_on_drained_holders(stop):
+    pool = Pool(grid("north", 3, 1), imitates_snapshots=True)
+    job = pool.saved_job(checkpoint_every=3600.0)
+    [first] = pool.starts(job)
+    drain(pool, pool.holders(job)[0].node)
+    pool.run(30)
+    if stop == "hold":
+        pool.call(lambda core: core.control.save("ada", job, then_hold=True))
+    else:
+        reclaim(first.machine)
+    pool.run(30)
+    assert len(pool.oracle.output(pool.oracle.records[job])) >= len(first.lines) - 1
+
+
+def test_a_job_is_not_stopped_for_a_hold_before_a_save_has_gone_well():
+    pool = Pool(grid("north", 6, 1), imitates_snapshots=True)
+    job = pool.saved_job(HEAVY, checkpoint_every=3600.0)
+    pool.run(10)
+    for holder in pool.holders(job):
+        holder.pause()
+    pool.call(lambda core: core.control.save("ada", job, then_hold=True))
+    pool.until_saved(job, 60)

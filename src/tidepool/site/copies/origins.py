@@ -108,7 +108,7 @@ def _allowances(job: Job, lost: Host) -> tuple[float, float]:
         return LAST_CAPTURE_WAIT_SECONDS, LAST_CAPTURE_WAIT_SECONDS
     instance = holding.instance if holding else None
     is_reclaimed = instance and instance.stays_stopped and instance.ending
-    if is_reclaimed and (job.record.pending_hold or job.to_be_held):  # so no restore waits for it
+    if is_reclaimed and job.record.pending_hold:  # so no restore waits for it
         return LAST_CAPTURE_WAIT_SECONDS, LAST_CAPTURE_WAIT_SECONDS
     if job.is_halted_on(lost) or (is_reclaimed and is_reclaimed.outcome.cause is Cause.LOST):
         return RECLAIMED_COPY_SECONDS, LAST_CAPTURE_WAIT_SECONDS
@@ -155,7 +155,8 @@ def _other_labs(state: CampusState, job: Job, host: Host) -> Iterator[Lab]:
     lost = state.runner_of(job)
 
     def could_hold(other: Host) -> bool:
-        is_gone = other.is_revoked or other.drained or (other is lost and not other.takes_more)
+        is_emptied = other.drained and other.name not in job.record.holders
+        is_gone = other.is_revoked or is_emptied or (other is lost and not other.takes_more)
         return other is not host and not is_gone and other.keeps_copies and job.may_use(other)
 
     return (lab for lab in state.fleet.labs.values() if any(map(could_hold, lab.hosts)))

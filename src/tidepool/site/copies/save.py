@@ -72,6 +72,10 @@ class Asked:
     has_tried_draft: bool = False
     has_had_holders: bool = False
     troubled_since: float = inf  # its captures have failed
+    stops_since: float = -inf  # it is met, but the job is to be held at one more capture
+
+    def stop(self, now: float) -> None:
+        self.stops_since = now
 
     def follow(self, now: float, *, is_troubled: bool, has_holders: bool) -> None:
         self.has_had_holders |= has_holders

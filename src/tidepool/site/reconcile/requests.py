@@ -3,7 +3,10 @@
 A request that fails costs no work: the job goes on as it would have, on trial or not.
 """
 
-from tidepool.model.host_messages import InstanceReport
+from math import inf
+
+from tidepool.model.host_messages import InstanceReport, Phase
+from tidepool.model.line import placements_of
 from tidepool.model.site_messages import SaveAnswer
 from tidepool.model.spec import VM
 from tidepool.site.copies.save import HOLDERS, Asked
@@ -35,11 +38,28 @@ def answers(state: CampusState, saving: Saving, job: Job, host: Host, instance: 
     asked = job.save.asked
     if asked is None:
         return False
-    if _is_met(job, asked) or job.run.only_drafts:
-        return answer(state, job)
+    if _is_met(job, asked):
+        return not _awaits_stop(state, job, asked, host, instance) and answer(state, job)
+    if job.trial and job.run.only_drafts:
+        below = state.named(each.host for each in placements_of(job.recorded)[:-1])
+        return not any(awaits_host(state, job, each) for each in below) and answer(state, job)
     if not is_overdue(job, asked, instance.trouble, state):
         return False
     return not (asked.try_draft() and saving.save_draft(job, host)) and answer(state, job)
+
+
+def _awaits_stop(state: CampusState, job: Job, asked: Asked, host: Host, instance: InstanceReport) -> bool:
+    """A held job would repeat what it did while a slow save was sent, so it is stopped at one more capture.
+
+    Not at the first, since only a job that runs on can be captured again if a save goes wrong.
+    """
+    now, is_at_work = state.clock.now, instance.phase is Phase.RUNNING
+    if asked.stops_since == -inf:
+        is_old = now > job.save.safe_at + state.tuning.fresh_seconds and not instance.stays_stopped
+        if job.record.pending_hold and is_old and is_at_work and host.knows_skips:
+            asked.stop(now)
+    is_wanted = is_at_work and asked.stops_since >= job.save.saved_at
+    return is_wanted and not is_overdue(job, asked, instance.trouble, state)
 
 
 def answer_for_lost(state: CampusState, job: Job, lost: Host, *, has_work: bool) -> None:
@@ -56,8 +76,9 @@ def awaits_host(state: CampusState, job: Job, lost: Host) -> bool:
     asked = job.save.asked
     if not (asked and job.record.pending_hold) or state.detector.verdict(lost) is not Verdict.SUSPECT:
         return False
-    patience = min(state.tuning.trial_seconds(asked.at_risk), max(asked.at_risk, LEAST_SECONDS))
-    return not (state.is_cut_off(job) or state.clock.reached(lost.since + patience))
+    at_risk = max(asked.at_risk, job.trial.behind if job.trial else 0.0)
+    patience = min(state.tuning.trial_seconds(at_risk), max(at_risk, LEAST_SECONDS))
+    return not state.clock.reached(lost.since + patience)
 
 
 def answer(state: CampusState, job: Job) -> bool:
@@ -80,7 +101,9 @@ def _is_met(job: Job, asked: Asked) -> bool:
         and saved.ran_seconds >= job.run.ran_at_most - CLOCKS_SECONDS
     )
     return (
-        saved.end is not None or is_all or (not is_older and job.save.saved_at > asked.at <= job.save.safe_at)
+        saved.end is not None
+        or is_all
+        or (not is_older and job.save.saved_at > asked.at <= job.unsaved_since)
     )
 
 
@@ -92,6 +115,7 @@ def is_overdue(job: Job, asked: Asked, trouble: str, state: CampusState, *, is_i
     asked.follow(
         state.clock.now, is_troubled=is_troubled, has_holders=len(job.save.holders) == HOLDERS and has_holders
     )
+    began = max(asked.at, asked.stops_since)
     brief = min(max(asked.at_risk, LEAST_SECONDS), TROUBLE_SECONDS)
     # Holders that it has had, or that are restarting, are worth the whole wait.
     if not (has_holders or asked.has_had_holders) and state.clock.reached(asked.at + brief):
@@ -103,5 +127,5 @@ def is_overdue(job: Job, asked: Asked, trouble: str, state: CampusState, *, is_i
         allowed += asked.at_risk if is_in_hand else 0.0
     else:
         allowed = min(max(asked.at_risk, LEAST_SECONDS), CAPTURE_SECONDS)
-    is_late = state.clock.reached(asked.troubled_since + brief) or state.clock.reached(asked.at + allowed)
+    is_late = state.clock.reached(asked.troubled_since + brief) or state.clock.reached(began + allowed)
     return is_late and not state.detector.are_many_due()
