@@ -28,5 +28,5 @@ def test_a_draft_from_before_the_request_does_not_meet_it():
 
 
 def test_a_hold_waits_for_a_campus_that_has_just_been_cut_off():
-    unsaved, record = asked_in_a_cut(50, 12, then_hold=True)
+    unsaved, record = asked_in_a_cut(50, 6, then_hold=True)
     assert unsaved <= 0 and record.state == "held"

@@ -171,9 +171,9 @@ class Running:
         is_at_work = bool(instance.epoch) and not has_ended
         if stands_still := is_at_work and instance.stays_stopped:
             shown = JobState.RESTORING
-        is_stopping = bool(job.record.pending_hold) or stops_soon(job, runner, instance, state)
         # Its owner's save goes before a move whose copy is still on its way.
-        is_stopping |= bool(job.save.asked and job.run.candidate and not job.run.candidate.asked_at)
+        is_asked = job.save.asked and job.run.candidate and not job.run.candidate.asked_at
+        is_stopping = bool(job.record.pending_hold or is_asked) or stops_soon(job, runner, instance, state)
         if has_ended or job.save.capture or is_stopping:
             job.run.leaves_for = None
         # A move begins with a save, and would keep its slot for as long as there can be none.
