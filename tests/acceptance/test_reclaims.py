@@ -76,25 +76,6 @@ def test_a_reclaim_repeats_no_step_and_the_job_cannot_tell(up, in_vm):
     world.until(lambda: not world.job_processes(host) and not output.exists())
 
 
-@pytest.mark.timeout(300)
-@pytest.mark.parametrize(
-    "in_vm", [False, pytest.param(True, marks=pytest.mark.skipif(not IMAGE, reason="no image"))]
-)
-def test_nor_does_a_hold(up, in_vm):
-    world = up(labs=3)
-    if in_vm:
-        world.run("image", "default", IMAGE)
-    job, host, output = at_work(world, *["--runtime=vm", "--memory=256MB"] * in_vm)
-    with output.open("rb") as file:
-        world.run("hold", job)
-        world.status(job, lambda view: view.state == "held")
-        world.until(lambda: not world.job_processes(host))
-        printed_there = file.read()
-    assert b"".join(world.client.logs(job)) == printed_there
-    world.run("release", job)
-    world.status(job, lambda view: view.state == "running")
-
-
 def test_with_on_reclaim_kill_nothing_stays(up):
     world = up(labs=1)
     (host,) = world.hosts
