@@ -674,7 +674,7 @@ The check of reclaims and reboots used to excuse a stop whenever a harsher fault
 
 `drills/history/account.py` judges every instance that repeated a step. A fault excuses it only if it hit the job's own runners or holders, or a server, before the next save. A move, a hold, a cancel, a failure and a rival that won excuse it too.
 
-It still cannot see who has a draft, or the capture that an erased host hands over. So in an erased lab any fault on the campus counts.
+A second reader found that a move also excused the job's earlier instances. Now it excuses only the one that moved. It does not bound what a move or a hold repeats, and it cannot see who has a draft, or the capture that an erased host hands over. So in an erased lab any fault on the campus counts.
 
 **A wrong guess.** Its first run blamed the pool for four steps of a trial that met no fault. The trial had drawn a failing exit code, and the history says only that it "was lost". The check now reads that from the job's own last line.
 

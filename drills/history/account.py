@@ -51,7 +51,8 @@ def _unexcused(run: Evidence) -> Iterator[Stop]:
         kept = [at for spool in own for at in spool.kept]
         instances = run.instances.get(job, ())
         orders = [each.sent for each in holds.get(job, ())] + [each.at for each in cancels.get(job, ())]
-        orders += [each["ended_at"] for each in instances if each["exit_code"] or id(each) in moved]
+        orders += [each["ended_at"] for each in instances if each["exit_code"]]
+        left = [each for each in instances if id(each) in moved]
         for spool in own:
             began, stopped = spool.span
             rivals = [e for e in own if e is not spool and e.span[0] < stopped and began < e.span[1]]
@@ -61,6 +62,10 @@ def _unexcused(run: Evidence) -> Iterator[Stop]:
             fault = next((e for e in faults if e.overlaps(stopped, stopped + _AFTERMATH_SECONDS)), None)
             if not (
                 spool.has_failed
+                or any(
+                    e["host"] == spool.host and e["started_at"] < stopped and began < e["ended_at"]
+                    for e in left
+                )
                 or any(each.kept or not spool.kept for each in rivals)
                 or any(since < at < safe_at for at in orders)
                 or any(
