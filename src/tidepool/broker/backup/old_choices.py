@@ -1,9 +1,11 @@
 """Takes an old ledger's holds, releases and edits of the unfinished jobs that the pool knows too.
 
-As with settings, what only that ledger changed is taken. If both changed it, the pool's stands.
+As with settings, what only that ledger changed is taken. If both changed it, the pool's stands,
+unless it came from another old ledger, and is of an earlier write.
 A side has changed what it has set by hand since they parted. Only values show the changes of 0.6.0.
 """
 
+from collections.abc import Callable
 from typing import NamedTuple, TypeVar
 
 from msgspec import Struct
@@ -15,9 +17,10 @@ from tidepool.broker.core.jobs.archive import rows_in
 from tidepool.broker.core.jobs.family import Family
 from tidepool.broker.core.jobs.stored_jobs import StoredJobs
 from tidepool.broker.core.schema import HOLD, Floors, LedgerRows, Submission, Sweep, Table
+from tidepool.broker.ledger.checksum import terms
 from tidepool.broker.ledger.interface import Record
 from tidepool.broker.replication.lineage import parted_at
-from tidepool.model.job import FINAL_STATES, JobRecord, JobState
+from tidepool.model.job import FINAL_STATES, SEQUENCES_PER_ERA, JobRecord, JobState
 from tidepool.model.reasons import Reason
 from tidepool.model.spec import Resources
 from tidepool.model.views import EditRequest, ReleaseRequest
@@ -46,12 +49,21 @@ class _Sides(NamedTuple):
 
 
 def choices_to_take(
-    ours: list[Record], theirs: list[Record], common: list[Record]
+    ours: list[Record], theirs: list[Record], common: list[Record], *, is_real: bool
 ) -> tuple[dict[str, bytes | None], list[str]]:
-    """The writes, and the jobs that differ all the same. One that `common` lacks began as submitted."""
+    """The writes, and the jobs that differ all the same. One that `common` lacks began as submitted.
+
+    Unless theirs `is_real`, it may be a rehearsal's, which overrules nobody.
+    """
     floors, before = LedgerRows(ours).floors(), StoredJobs(LedgerRows(common))
     here, there = StoredJobs(LedgerRows(ours)), StoredJobs(LedgerRows(theirs))
     writes, left, since = dict[str, bytes | None](), list[str](), parted_at(ours, theirs)
+    ends = terms(ours).values()
+
+    def may_give_way(position: int) -> bool:
+        era = position // SEQUENCES_PER_ERA
+        return is_real and not any(position <= end and end // SEQUENCES_PER_ERA == era for end in ends)
+
     for number in there.numbers():
         volume = here.volume_of_single(number)
         if (volume and volume.state in FINAL_STATES) or here.is_over(number):
@@ -62,7 +74,7 @@ def choices_to_take(
         first = before.family(number)
         submitted = Submission(our.submission.user, our.submission.spec, our.submission.at)
         sides = _Sides(first or Family.of(number, submitted), our, their)
-        picker = _Picker(sides, floors, since, first is not None)
+        picker = _Picker(sides, floors, since, first is not None, may_give_way)
         if changes := picker.writes():
             if volume and volume.key not in writes:
                 writes |= {volume.key: None, **dict(rows_in(volume))}
@@ -72,12 +84,20 @@ def choices_to_take(
 
 
 class _Picker:
-    def __init__(self, sides: _Sides, floors: Floors, parted_at: int, is_sure: bool) -> None:
+    def __init__(
+        self,
+        sides: _Sides,
+        floors: Floors,
+        parted_at: int,
+        is_sure: bool,
+        may_give_way: Callable[[int], bool],
+    ) -> None:
         """Unless it `is_sure`, the common side is only the job as it was submitted."""
         self._sides = sides
         self._floors = floors
         self._parted_at = parted_at
         self._is_sure = is_sure
+        self._may_give_way = may_give_way
         self.has_left_some = False
 
     def writes(self) -> dict[str, bytes]:
@@ -133,8 +153,9 @@ class _Picker:
         for name in ours.__struct_fields__:
             first, our, their = (getattr(each, name) for each in (common, ours, theirs))
             is_the_pools = name == HOLD and our not in ("", *_BY_HAND)
-            is_older = name in set_there and not (self._is_sure or is_the_pools)  # than their parting
-            if name not in set_here and (our == first or is_older):
+            at = set_here.get(name, 0)
+            is_older = set_there.get(name, 0) > at and not is_the_pools and (not at or self._may_give_way(at))
+            if is_older or (our == first and not at):
                 taken[name] = their
             elif our != their:
                 may_be_released = name == HOLD and our in _BY_HAND and not (self._is_sure or name in set_here)
@@ -144,9 +165,9 @@ class _Picker:
                 )
         return replace(ours, **taken)
 
-    def _set_since(self, side: Family, task: int) -> set[str]:
+    def _set_since(self, side: Family, task: int) -> dict[str, int]:
         chosen_at = _latest(*_rows_of(side, task))
-        return {name for name, position in chosen_at.items() if position > self._parted_at}
+        return {name: position for name, position in chosen_at.items() if position > self._parted_at}
 
 
 def _rows_of(side: Family, task: int) -> tuple[object, object]:

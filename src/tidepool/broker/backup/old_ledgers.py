@@ -188,19 +188,18 @@ def _join(rolled: Rolled, other: OldLedger, backup: list[Record]) -> None:
     if other.is_partial and name in _merged_into(ours):
         return
     is_heir = has(theirs, last_write(ours)) and _merged_into(ours) <= _merged_into(theirs)
-    choices, jobs_left = choices_to_take(ours, theirs, backup if has(theirs, last_write(backup)) else [])
-    merged = _merged(_written(ours, choices), theirs, name, is_heir and not other.may_be_a_rehearsal)
-    settings, left = settings_to_take(ours, theirs, merged)
-    if other.may_be_a_rehearsal:
-        settings = {key: row for key, row in settings.items() if not key.startswith(Table.DATASET.key(""))}
+    common, is_real = backup if has(theirs, last_write(backup)) else [], not other.may_be_a_rehearsal
+    choices, jobs_left = choices_to_take(ours, theirs, common, is_real=is_real)
+    merged = _merged(_written(ours, choices), theirs, name, is_heir and is_real)
+    settings, left = settings_to_take(ours, theirs, merged, is_real=is_real)
     rolled.records = _written(merged, settings)
     if LedgerRows(ours).floors() != LedgerRows(theirs).floors() and not awaits_a_controller(theirs):
         here, there = StoredJobs(LedgerRows(ours)), StoredJobs(LedgerRows(merged))
         rolled.has_unlisted_jobs |= not all(map(there.is_over, {*there.numbers()} - {*here.numbers()}))
     if left := left + jobs_left:
         rolled.warnings.append(
-            f"These were changed both in {other.folder} and in the pool that went on without it, whose "
-            f"change stands: {', '.join(left)}."
+            f"These were changed both in {other.folder} and in the pool that went on without it. The pool's "
+            f"own change, or else the latest, stands: {', '.join(left)}."
         )
     rolled.folders += [other.folder] if other.folder else []
 

@@ -1,16 +1,19 @@
 """Takes the settings that were changed in an old ledger into the pool that went on without it.
 
-Each side's audit log says what it has changed since they parted. If both changed one, the pool's stands.
+Each side's audit log says what it has changed since they parted. If both changed one, the pool's stands,
+unless the pool only has it from another old ledger. Then the later does.
 """
 
 from collections.abc import Iterator
+from math import inf
 
 from msgspec.msgpack import decode, encode
 from msgspec.structs import replace
 
 from tidepool.broker.core.accounts.audit import Stored, entries_lacking
 from tidepool.broker.core.accounts.storage import UPLOAD_COUNTER
-from tidepool.broker.core.schema import ONLY, Dataset, Inputs, LedgerRows, Table
+from tidepool.broker.core.accounts.users import fields_changed
+from tidepool.broker.core.schema import ONLY, Account, Dataset, Inputs, LedgerRows, Table
 from tidepool.broker.ledger.interface import Record
 from tidepool.broker.replication.lineage import has, last_write
 from tidepool.model.access import Act, id_of
@@ -29,16 +32,20 @@ _OF_THE_POOL: dict[str, Table] = {
     Act.POOL_BACKUP_KEY: Table.BACKUP_KEY,
     Act.POOL_NOTIFY: Table.NOTIFY,
 }
+_WHOLE = ""  # in place of a field
 _DEFAULTS: dict[str, str] = {Act.POOL_IMAGE: "is_default_image", Act.POOL_CONTAINER: "is_default_container"}
 
 
 def settings_to_take(
-    ours: list[Record], theirs: list[Record], merged: list[Record]
+    ours: list[Record], theirs: list[Record], merged: list[Record], *, is_real: bool
 ) -> tuple[dict[str, bytes | None], list[str]]:
-    """The writes, to follow the merge of those two, and the keys of the settings that differ all the same."""
+    """The writes, to follow the merge of those two, and the keys of the settings that both changed.
+
+    Unless theirs `is_real`, it may be a rehearsal's, which overrules nobody and withdraws no dataset.
+    """
     our_rows, their_rows, here, there = LedgerRows(ours), LedgerRows(theirs), dict(ours), dict(theirs)
-    entries = entries_lacking(our_rows, their_rows)
-    changed_here = set(map(_key_of, entries_lacking(their_rows, our_rows)))
+    entries, our_entries = entries_lacking(our_rows, their_rows), entries_lacking(their_rows, our_rows)
+    changed_here = set(map(_key_of, our_entries))
     changed = set(map(_key_of, entries))
     issued = {each.subject for each in entries if each.action == Act.TOKEN_ISSUE}
     if has(theirs, last_write(ours)):  # then every difference is theirs, even if their audit log is lost
@@ -53,18 +60,67 @@ def settings_to_take(
     writes = {key: there.get(key) for key in changed - changed_here - datasets - {*defaults}}
     for act in sorted(defaults.keys() - changed_here):
         writes |= defaults[act]
+    if is_real:
+        writes |= _later_settings(our_rows, here, there, our_entries, entries)
     for user in (key.partition("/")[2] for key in list(writes) if key.startswith(Table.USER.key(""))):
-        if subject := their_rows.raw(Table.SUBJECT).get(user):  # which says who chose her group
+        row, account = writes[Table.USER.key(user)], their_rows.row(Table.USER, user, Account)
+        has_their_group = row and account and decode(row, type=Account).group == account.group
+        if has_their_group and (subject := their_rows.raw(Table.SUBJECT).get(user)):  # it says who chose that
             writes[Table.SUBJECT.key(user)] = subject
     for row in (here[key] for key in list(writes) if key.startswith(Table.DATASET.key(""))):
         former = decode(row, type=Dataset).former_key
         writes[former] = there.get(former, row)
+    if is_real:
+        writes = _unshared_by_removals(LedgerRows(merged), entries) | writes
+    else:
+        writes = {key: row for key, row in writes.items() if not key.startswith(Table.DATASET.key(""))}
     for digest in _tokens_in_force(our_rows, their_rows, issued):
         keys = (table.key(digest) for table in (Table.TOKEN, Table.JOIN, Table.ISSUED, Table.DEMOTED))
         writes |= {key: there[key] for key in keys if key in there}
     if not their_rows.raw(Table.SUSPENDED):  # its revocations are those that the tokens waited for
         writes |= dict.fromkeys(map(Table.SUSPENDED.key, our_rows.raw(Table.SUSPENDED)))
     return writes, sorted(changed & changed_here)
+
+
+def _later_settings(
+    ledger: LedgerRows,
+    here: dict[str, bytes],
+    there: dict[str, bytes],
+    ours: list[Stored],
+    theirs: list[Stored],
+) -> dict[str, bytes | None]:
+    """Of those that both changed, where all of our changes came with earlier merges."""
+    terms, writes = dict(ledger.rows(Table.TERM, int)), dict[str, bytes | None]()
+    own = {_key_of(each) for each in ours if each.sequence <= terms.get(each.term, 0)}
+    our_times, their_times = _times_of(ours), _times_of(theirs)
+    for key in (our_times.keys() & their_times.keys()) - own:
+        later = [name for name, at in their_times[key].items() if at > our_times[key].get(name, -inf)]
+        if later == [_WHOLE]:
+            writes[key] = there.get(key)
+        elif later and key in here and key in there:
+            our, their = (decode(side[key], type=Account) for side in (here, there))
+            writes[key] = encode(replace(our, **{name: getattr(their, name) for name in later}))
+    return writes
+
+
+def _times_of(entries: list[Stored]) -> dict[str, dict[str, float]]:
+    """When each row, or each field of a user, was last changed. An origin's entry is of only part of one."""
+    times: dict[str, dict[str, float]] = {}
+    for entry in sorted(entries, key=lambda each: each.at):
+        if (table := (_BY_SUBJECT | _OF_THE_POOL).get(entry.action)) not in (None, Table.ORIGINS):
+            fields = fields_changed(entry.detail) if table is Table.USER else {_WHOLE}
+            times.setdefault(_key_of(entry), {}).update(dict.fromkeys(fields, entry.at))
+    return times
+
+
+def _unshared_by_removals(merged: LedgerRows, theirs: list[Stored]) -> dict[str, bytes | None]:
+    """A version that the old ledger never knew is kept, but its owner's last word was not to share it."""
+    writes: dict[str, bytes | None] = {}
+    for entry in (each for each in theirs if each.action == Act.DATA_REMOVE):
+        dataset = merged.row(Table.DATASET, f"{entry.user}/{entry.subject}", Dataset)
+        if dataset and dataset.group and dataset.at < entry.at:
+            writes[dataset.key] = encode(dataset.unshared)
+    return writes
 
 
 def without_outdated_datasets(ours: list[Record], theirs: list[Record]) -> list[Record]:

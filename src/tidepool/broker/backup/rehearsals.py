@@ -12,7 +12,6 @@ from msgspec.msgpack import encode
 from tidepool.broker.core.jobs.archive import rows_in
 from tidepool.broker.core.jobs.stored_jobs import StoredJobs
 from tidepool.broker.core.recovery import cancellations
-from tidepool.broker.core.recovery.merged_datasets import renamed
 from tidepool.broker.core.schema import ONLY, Appointment, Dataset, Doubt, LedgerRows, Table
 from tidepool.broker.ledger.interface import Record
 from tidepool.model.ids import JobId, submission_of
@@ -56,7 +55,7 @@ def without_replacements(records: list[Record], ours: list[Record]) -> tuple[lis
         if old and old.number != new.number > rows.floors().version:
             del ledger[new.key]
             if new.bundle != old.bundle:
-                aside = renamed(new)
+                aside = new.tightened(old).aside
                 ledger[aside.key] = encode(aside)
                 names.append(f"{name} as {aside.name}")
     return list(ledger.items()), names

@@ -92,7 +92,6 @@ class BrokerCore:
             settings.default_quota,
             queue.set_shares,
         )
-        self.sign_ins = SignIns(ledger, outbox, audit, accounts, groups, signer, clock)
         self.backup_key = BackupKey(ledger, outbox, audit)
         self.callers = Callers(ledger, outbox, clock)
         members = self.members = Members(ledger, outbox, audit, tokens)
@@ -115,6 +114,7 @@ class BrokerCore:
         notices = self.notices = Notices(ledger, outbox, audit, accounts, jobs, clock)
         self.origins = AllowedOrigins(ledger, outbox, audit)
         self.datasets = Datasets(ledger, outbox, audit, accounts, groups, directory, storage, clock)
+        self.sign_ins = SignIns(ledger, outbox, audit, accounts, groups, self.datasets, signer, clock)
         self.admission = Admission(
             outbox,
             jobs,

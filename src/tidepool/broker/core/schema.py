@@ -299,7 +299,24 @@ class Dataset(Struct, frozen=True):
         shared = tuple(each for each in later.campuses if allows(self.campuses, each))
         campuses = later.campuses if later.bundle == self.bundle else shared
         bound = replace(self, campuses=campuses or self.campuses)
-        return bound if self.group in ("", later.group) else replace(bound, group="", former_group=self.group)
+        return bound if self.group == later.group else bound.unshared
+
+    @property
+    def unshared(self) -> "Dataset":
+        return replace(self, group="", former_group=self.group) if self.group else self
+
+    @property
+    def aside(self) -> "Dataset":
+        """Under a name that a merge chose. Its owner has shared nothing under that."""
+        return replace(self.unshared, name=self._name_beside(self.name))
+
+    def precedes(self, word: "Dataset") -> bool:
+        """As a version of that name. Numbers order only those of one ledger."""
+        is_version = self.owner == word.owner and self.name in (word.name, self._name_beside(word.name))
+        return is_version and (self.number <= word.number or self.at < word.at)
+
+    def _name_beside(self, name: str) -> str:
+        return f"{name[:40]}-{self.number}"
 
 
 class Kept(Struct, frozen=True):

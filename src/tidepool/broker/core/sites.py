@@ -110,14 +110,14 @@ class Sites:
             self.bulletin.keep_offers.add(link)
         self.witness(hello.stamp)
         if not self._outbox.halt:
-            is_later = hello.stamp is not None and self._outbox.lost_last(hello.stamp)
+            seen = hello.stamp.sequence if hello.stamp and self._outbox.lost_last(hello.stamp) else 0
             for known in hello.saves if self._outbox.has_recovered else ():
                 for host, (campus, lab) in known.places.items():
                     self.readmit(Member(host, Role.HOST, campus, lab))
                 holders = list(filter(None, map(self._directory.usable, known.holders)))
                 if known.has_copies:
                     self._lost_saves.note_listed(known.job)
-                self._lost_saves.take_back(known.job, known.save, holders, member.campus, is_later=is_later)
+                self._lost_saves.take_back(known.job, known.save, holders, member.campus, seen=seen)
                 if known.has_ended:
                     self._lost_saves.note_ended(known.job, known.save)
             self._trust.hear(name, hello)

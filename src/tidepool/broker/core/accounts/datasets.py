@@ -5,6 +5,7 @@ for as long as the pool has its files, so that those stay bound. See journal/dat
 """
 
 from collections import defaultdict
+from collections.abc import Callable
 from math import inf
 
 import msgspec
@@ -121,13 +122,22 @@ class Datasets:
     def tighten_again(self, revoked: str) -> None:
         """From the revocation of a dataset's wider campuses or its group, which the ledger has lost."""
         later = msgspec.json.decode(revoked, type=Dataset)
-        old = self._of_user[later.owner].get(later.name)
-        if old and old.number <= later.number:
-            self._outbox.boundary()
-            self._forget(old)
-            self._enter(new := old.tightened(later))
-            self._outbox.put(new.key, new)
-            self._storage.let_go(old.owner, old.bundle)
+        for old in list(self._of_user[later.owner].values()):
+            if old.precedes(later):
+                self._amend(old, old.tightened(later))
+
+    def unshare(self, is_outsider: Callable[[UserName, GroupName], bool]) -> None:
+        for old in [each for group, own in self._of_group.items() if group for each in own.values()]:
+            if is_outsider(old.owner, old.group):
+                self._amend(old, old.unshared)
+                self._log_tightening(old.unshared)
+
+    def _amend(self, old: Dataset, new: Dataset) -> None:
+        self._outbox.boundary()
+        self._forget(old)
+        self._enter(new)
+        self._outbox.put(new.key, new)
+        self._storage.let_go(old.owner, old.bundle)
 
     def _log_tightening(self, dataset: Dataset) -> None:
         self._outbox.log_revocation(Revoked.USER_TOKENS, msgspec.json.encode(dataset).decode())

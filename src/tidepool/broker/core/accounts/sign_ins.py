@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from tidepool.broker.core.accounts.audit import Audit
 from tidepool.broker.core.accounts.claims import Claims, groups_in, require_verified, user_in
+from tidepool.broker.core.accounts.datasets import Datasets
 from tidepool.broker.core.accounts.groups import Groups
 from tidepool.broker.core.accounts.users import Accounts
 from tidepool.broker.core.outbox import Outbox
@@ -49,6 +50,7 @@ class SignIns:
         audit: Audit,
         accounts: Accounts,
         groups: Groups,
+        datasets: Datasets,
         signer: Signer,
         clock: Clock,
     ) -> None:
@@ -56,6 +58,7 @@ class SignIns:
         self._audit = audit
         self._accounts = accounts
         self._groups = groups
+        self._datasets = datasets
         self._signer = signer
         self._providers = dict(ledger.rows(Table.PROVIDER, Provider))
         self._clock = clock
@@ -66,7 +69,8 @@ class SignIns:
         accounts.on_revoke = self._note_revoked
         unsettled = len(ledger.raw(Table.MERGED)) - outbox.last_issued(_SETTLED_COUNTER)
         if unsettled and not outbox.halt:
-            self._settle_merged()
+            self._settle_homes()  # a merge brings providers and claims that sign-ins here knew nothing of
+            self._end_sharing(set(self._homes))
             outbox.skip(_SETTLED_COUNTER, unsettled)
 
     @property
@@ -92,7 +96,7 @@ class SignIns:
             self._outbox.put(Table.PROVIDER.key(domain), provider)
             self._audit.record(Act.PROVIDER_ADD, domain, provider.issuer)
             self._settle_homes()
-            self._end_sharing()
+            self._end_sharing(set(self._namers()))
         return self.view
 
     def remove(self, domain: str) -> Providers:
@@ -220,23 +224,23 @@ class SignIns:
         for domain in sorted(domains - before):
             self._outbox.put(Table.GROUP_HOME.key(f"{domain}/{group}"), True)
 
-    def _end_sharing(self) -> None:
+    def _end_sharing(self, groups: set[str]) -> None:
+        """Outsiders leave those, and so do their datasets, which were meant for a group of the same name."""
         namers = self._namers()
-        for account in self._accounts.in_groups(set(namers)):
-            domain = self._domain_of(account.name)
-            is_outsider = domain and domain not in namers[account.group.casefold()]
-            if is_outsider and self._has_a_providers_group(account.name):
-                self._put_out(account.name)
 
-    def _settle_merged(self) -> None:
-        """A merge brings providers and claims to groups that this ledger's sign-ins knew nothing of."""
-        self._settle_homes()
-        self._end_sharing()
-        for account in self._accounts.in_groups(self._homes.keys() - self._namers().keys()):
-            domain = self._domain_of(account.name)
-            is_contested = domain and self._homes[account.group.casefold()] - {domain}
-            if is_contested and self._has_a_providers_group(account.name):
+        def is_outsider(user: UserName, group: GroupName) -> bool:
+            if (folded := group.casefold()) not in groups or not (domain := self._domain_of(user)):
+                return False
+            return domain not in namers[folded] if folded in namers else bool(self._homes[folded] - {domain})
+
+        def may_share(user: UserName, group: GroupName) -> bool:
+            account = self._accounts.find(user)
+            return bool(account and (account.admin or account.group == group))
+
+        for account in self._accounts.in_groups(groups):
+            if is_outsider(account.name, account.group) and self._has_a_providers_group(account.name):
                 self._put_out(account.name)
+        self._datasets.unshare(lambda user, group: is_outsider(user, group) and not may_share(user, group))
 
     def _put_out(self, user: UserName) -> None:
         """If an administrator puts her back, that is then known to be his choice."""

@@ -356,6 +356,12 @@ class Accounts:
             )
 
 
+def fields_changed(detail: str) -> set[str]:
+    """From the words of `_changes`, which the audit log has."""
+    words = (each.removeprefix("no ").partition(" ")[0] for each in detail.split(", "))
+    return {"admin" if each == "administrator" else each for each in words} & {*Account.__struct_fields__}
+
+
 def _changes(old: Account, new: Account) -> str:
     changes = (
         (old.admin != new.admin, "administrator" if new.admin else "no administrator"),

@@ -157,11 +157,11 @@ class LostSaves:
     def _is_unlisted(self, record: JobRecord) -> bool:
         return record.state not in FINAL_STATES and record.listed_in < self._era
 
-    def _raise_limits(self, job: JobId, save: CommittedSave, is_later: bool) -> None:
+    def _raise_limits(self, job: JobId, save: CommittedSave, seen: int) -> None:
         family, old = self._jobs.find(job) or (None, None)
         if not (family and old) or old.state in FINAL_STATES or old.runner:
             return
-        if (new := _with_limits(old, save, is_later, _set_since(family, old, save, is_later))) != old:
+        if (new := _with_limits(old, save, seen > 0, _set_since(family, old, save, seen))) != old:
             self._outbox.boundary()
             self._jobs.put(family, old, replace(new, version=old.version + 1))
 
@@ -172,14 +172,14 @@ class LostSaves:
         holders: list[HostInfo],
         campus: CampusName,
         *,
-        is_later: bool = False,
+        seen: int = 0,
     ) -> None:
         """An instance that has started from an older one has committed nothing, and is stopped.
 
-        `is_later` if whoever says it has seen a write that the ledger lacks.
+        Whoever says it may have `seen` a write that the ledger lacks, at that position.
         """
         if self._outbox.doubt.review:  # a release may have followed the save
-            self._raise_limits(job, save, is_later)
+            self._raise_limits(job, save, seen)
         family, old = self._jobs.find(job) or (None, None)
         if not (family and old) or (
             not old.saved and _epoch(save) <= old.outlived_epoch and self._is_unlisted(old)
@@ -198,7 +198,7 @@ class LostSaves:
             return
         new = replace(old, saved=save.saved, output=save.output, gaps=gaps, holders=names, salvaged_end=None)
         # Or the work that it saved may be past its old ones.
-        new = _with_limits(new, save, is_later=True, kept=_set_since(family, old, save, is_later))
+        new = _with_limits(new, save, is_later=True, kept=_set_since(family, old, save, seen))
         read = submission.spec.read_jobs
         gathered = self._read_in_era_of(save, read) if submission.is_waiting else None
         if gathered is not None:
@@ -273,11 +273,11 @@ class LostSaves:
         self._jobs.amend(family, replace(started, held_for=None, rest=rest))
 
 
-def _set_since(family: Family, record: JobRecord, save: CommittedSave, is_later: bool) -> set[str]:
-    """By hand, in a later era than the save's. A controller that `is_later` has seen those too."""
+def _set_since(family: Family, record: JobRecord, save: CommittedSave, seen: int) -> set[str]:
+    """By hand, in a later era than the save's, and than that of the write which its controller has `seen`."""
     chosen = (*family.submission.chosen_at.items(), *record.chosen_at.items())
-    era = _epoch(save) // EPOCHS_PER_ERA
-    return {name for name, position in chosen if position // SEQUENCES_PER_ERA > era and not is_later}
+    era = max(_epoch(save) // EPOCHS_PER_ERA, seen // SEQUENCES_PER_ERA)
+    return {name for name, position in chosen if position // SEQUENCES_PER_ERA > era}
 
 
 def _with_limits(record: JobRecord, save: CommittedSave, is_later: bool, kept: set[str]) -> JobRecord:

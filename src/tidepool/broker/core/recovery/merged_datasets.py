@@ -46,14 +46,14 @@ def merged_datasets(
         if not is_new(UPLOAD_COUNTER, new.number):
             continue
         old = here.get(new.key)
-        words = [each for each in tightenings[new.key] if each.number >= new.number]
+        words = list(filter(new.precedes, tightenings[new.owner]))
         if old and not knew(old) and old.at >= new.at:
             words.append(old)
         elif not old and new.full_name in removed:
             words.append(replace(new, group="", campuses=()))
         new = reduce(Dataset.tightened, words, new)
         if sharers.get((new.group, new.name), new.owner) != new.owner:
-            kept = [renamed(new)]
+            kept = [new.aside]
             if old and old.bundle == new.bundle:
                 kept.append(replace(old, campuses=old.campuses or new.campuses))
         else:
@@ -64,12 +64,12 @@ def merged_datasets(
         yield writes | claim(UPLOAD_COUNTER, new.number)
 
 
-def _tightenings_in(ledger: LedgerRows) -> defaultdict[str, list[Dataset]]:
-    found = defaultdict[str, list[Dataset]](list)
+def _tightenings_in(ledger: LedgerRows) -> defaultdict[UserName, list[Dataset]]:
+    found = defaultdict[UserName, list[Dataset]](list)
     for _, each in ledger.rows(Table.REVOCATION, Revocation):
         if each.is_of_a_dataset:
             dataset = json.decode(each.name, type=Dataset)
-            found[dataset.key].append(dataset)
+            found[dataset.owner].append(dataset)
     return found
 
 
@@ -77,12 +77,8 @@ def _both(ours: Dataset, theirs: Dataset) -> list[Dataset]:
     """Neither was put in place of the other. The later has the name."""
     later, earlier = (theirs, ours) if theirs.at > ours.at else (ours, theirs)
     if later.bundle != earlier.bundle:
-        return [later, renamed(earlier.tightened(later))]
+        return [later, earlier.tightened(later).aside]
     return [replace(later, campuses=later.campuses or earlier.campuses)]
-
-
-def renamed(dataset: Dataset) -> Dataset:
-    return replace(dataset, name=f"{dataset.name[:40]}-{dataset.number}")
 
 
 def _known_to(theirs: LedgerRows, ours: LedgerRows) -> Callable[[Dataset], bool]:
