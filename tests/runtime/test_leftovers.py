@@ -182,6 +182,29 @@ async def test_one_that_can_do_no_more_is_killed_without_blame(start, brief, wai
     assert outcome.is_success and outcome.detail.startswith("killed python3")
 
 
+GRADLE = "org.gradle.launcher.daemon.bootstrap.GradleDaemon"
+
+
+@pytest.mark.parametrize(
+    ("program", "words", "is_excused"),
+    [
+        ("java", f"./java -c 'import time; time.sleep(500)' {GRADLE}", True),
+        ("java", "./java -c 'import time; time.sleep(500)' Worker", False),
+        ("sccache", "env SCCACHE_START_SERVER=1 ./sccache -c 'import time; time.sleep(500)'", True),
+        ("sccache", "./sccache -c 'import time; time.sleep(500)'", False),
+        ("java", f"./java -c 'import time; time.sleep(500)' {GRADLE} >&- 2>&- & setsid cat f", False),
+    ],
+    ids=["gradle", "another java", "sccache", "its client", "beside a waiter"],
+)
+async def test_a_build_tools_server_is_excused_only_if_nobody_can_be_waiting_for_it(
+    start, brief, program, words, is_excused
+):
+    """Python plays the part."""
+    job = await start(f"mkfifo f; cp /usr/bin/python3 {program}; setsid {words} >/dev/null 2>&1 &")
+    outcome = await job.finish()
+    assert outcome.is_success == is_excused and program in outcome.detail
+
+
 async def test_nor_is_a_worker_lost_that_also_listens(start, brief):
     job = await start(detached(f"{LISTENING}; time.sleep(500); open('result', 'w')"))
     assert not (await job.finish()).is_success

@@ -16,6 +16,11 @@ from tidepool import linux, process_tree
 # These wake by timers, but do nothing except for a client, and nothing but print and exit.
 _SERVERS = ("gpg-agent", "dirmngr", "keyboxd", "scdaemon", "ssh-agent", "dbus-daemon", "Xvfb")
 _IDLERS = ("sleep", "tail")
+# Likewise, but a client may be waiting for their work. By program, a word of its arguments or environment.
+_BUILD_SERVERS = {
+    "java": ("cmdline", "org.gradle.launcher.daemon.bootstrap.GradleDaemon"),
+    "sccache": ("environ", "SCCACHE_START_SERVER=1"),
+}
 _NEVER, _MILLISECONDS, _POINTER = range(3)
 # The calls that wait: their numbers on x86_64 and on arm64, the kind of their timeout, and its argument.
 _WAITS = (
@@ -48,7 +53,7 @@ def have_detached(pids: list[int], sessions: tuple[int, ...]) -> bool:
 def can_do_no_more(pids: list[int], may_have_alarm: Callable[[int], bool]) -> bool:
     """All must wait at once, since one that runs or exits can wake another."""
     clients = {pid: status for pid, status in _living(pids).items() if not _runs(pid, status, _SERVERS)}
-    if all(_runs(pid, status, _IDLERS) for pid, status in clients.items()):
+    if all(_runs(pid, status, _IDLERS) or _serves_builds(pid, status) for pid, status in clients.items()):
         return True
     before = list(map(process_tree.all_switches, clients))
     if not all(map(_waits_for_ever, clients)) or any(map(may_have_alarm, clients)):
@@ -62,6 +67,13 @@ def _runs(pid: int, status: dict[str, str], programs: tuple[str, ...]) -> bool:
         program = os.path.basename(os.readlink(f"/proc/{pid}/exe")).partition(" (deleted)")[0]
         return status["Name"] in programs and program in (status["Name"], "busybox", "coreutils")
     return False
+
+
+def _serves_builds(pid: int, status: dict[str, str]) -> bool:
+    if not _runs(pid, status, tuple(_BUILD_SERVERS)):
+        return False
+    file, word = _BUILD_SERVERS[status["Name"]]
+    return word in process_tree.read(f"/proc/{pid}/{file}").split("\0")
 
 
 def _living(pids: list[int]) -> dict[int, dict[str, str]]:

@@ -206,7 +206,7 @@ class Run(ABC):
             lambda: self._is_held or not launch.may_print(),
             lambda: loop.call_soon_threadsafe(launch.on_last_work),
             lambda awaited: loop.call_soon_threadsafe(launch.on_waiting, awaited),
-            Alarms().may_be_set,
+            Alarms(self._has_no_alarm).may_be_set,
         )
         waiting = loop.run_in_executor(thread, wait.finish, has_failed, launch.spec.leftovers == KILL)
         thread.shutdown(wait=False)
@@ -217,6 +217,9 @@ class Run(ABC):
             return await report
         finally:
             report.cancel()
+
+    def _has_no_alarm(self, traced_thread: int) -> bool:
+        return False
 
     def _left(self) -> list[int]:
         """The job's own processes."""

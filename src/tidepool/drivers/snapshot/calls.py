@@ -21,7 +21,7 @@ from queue import Empty, SimpleQueue
 import msgspec
 
 from tidepool import process_tree
-from tidepool.drivers.sandbox.freezer import calls, mending, ptrace
+from tidepool.drivers.sandbox.freezer import alarms, calls, mending, ptrace
 from tidepool.drivers.sandbox.freezer.mending import GONE, NUMBER, RESULT, Mender
 from tidepool.drivers.sandbox.freezer.timeouts import Timeout, timeout_of
 from tidepool.drivers.snapshot import fifo_knocks, fifo_search, fifo_waits, image_files, spared_waits
@@ -112,6 +112,12 @@ class Calls:
         """Once CRIU has ended, however it fared."""
         self._run(self._unpark)
 
+    def has_no_alarm(self, thread: int) -> bool:
+        """Whether that is known, of one whose call we are finishing. Only its tracer can ask it."""
+        answers: list[bool] = []
+        self._run(lambda: answers.append(self._ask_for_alarm(thread)))
+        return any(answers)
+
     def close(self) -> None:
         with self._queueing:
             self._is_closed = True
@@ -196,6 +202,24 @@ class Calls:
             self._mender.let_go_of(thread, status)
         for thread in due:
             del self._waits[thread]
+
+    def _ask_for_alarm(self, thread: int) -> bool:
+        if self._is_dumping or thread in self._waits or thread not in self._mender.transfers:
+            return False
+        status = self._stop([thread]).get(thread)
+        if status is None or not (transfer := self._mender.at_stop(thread, status)):
+            return False
+        registers = ptrace.registers(thread)
+        is_unset = bool(
+            registers
+            and os.WSTOPSIG(status) == ptrace.CALL_STOP
+            and mending.number_of(registers) < 0  # its call has ended, and is set up again
+            and not mending.is_narrow(registers)
+            and alarms.answers_none(thread, registers, registers)
+        )
+        self._mender.transfers[thread] = transfer
+        ptrace.ask(ptrace.SYSCALL, thread)
+        return is_unset
 
     def _reopenings(self) -> dict[int, fifo_waits.Reopening]:
         """At FIFOs that still have names."""

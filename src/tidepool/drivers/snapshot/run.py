@@ -33,6 +33,7 @@ class SnapshotRun(Run):
         tails: Logs,
         before_start: Callable[[int], Awaitable[None]],
         on_whole: Callable[[], object],
+        has_no_alarm: Callable[[int], bool],
     ) -> None:
         """It sets `started` once the job runs, whether afresh or restored.
 
@@ -40,7 +41,7 @@ class SnapshotRun(Run):
         """
         super().__init__(command, launch, cgroup)
         self._started, self._tails, self._on_ready = started, tails, before_start
-        self._on_whole = on_whole
+        self._on_whole, self._ask_tracer = on_whole, has_no_alarm
         self._answer: asyncio.Future[tuple[str, str]] | None = None
         self._has_ended = self._is_signalled = self._is_dumping = False
 
@@ -102,6 +103,9 @@ class SnapshotRun(Run):
             ) == REAPER_PID:
                 return process_tree.tree(pid)[1:]
         return self._left()
+
+    def _has_no_alarm(self, traced_thread: int) -> bool:
+        return self._ask_tracer(traced_thread)
 
     def _left(self) -> list[int]:
         statuses = {pid: process_tree.read_fields(f"/proc/{pid}/status") for pid in super()._left()}

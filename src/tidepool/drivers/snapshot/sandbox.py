@@ -177,6 +177,9 @@ class SnapshotSandbox(Life[SnapshotRun]):
                 self._end(Outcome(cause, detail=f"its threads could not be let go: {error}"))
         return None
 
+    def _has_no_alarm(self, traced_thread: int) -> bool:
+        return bool((calls := self._calls) and calls.has_no_alarm(traced_thread))
+
     def _thaw(self) -> None:
         if self._calls:
             self._calls.close()
@@ -272,6 +275,7 @@ class SnapshotSandbox(Life[SnapshotRun]):
                     self._logs,
                     self._before_start,
                     self._when_whole,
+                    self._has_no_alarm,
                 )
                 outcome = self._memory.explained(await self._watch(self._run))
         except NoEngine as error:

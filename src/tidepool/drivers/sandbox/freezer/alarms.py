@@ -3,6 +3,7 @@
 import os
 import signal
 import time
+from collections.abc import Callable
 from contextlib import suppress
 
 from tidepool import process_tree
@@ -16,28 +17,39 @@ _GETITIMER, _ANSWER_BYTES, _RED_ZONE = 36, 32, 128
 class Alarms:
     """An answer stands until its process has run."""
 
-    def __init__(self) -> None:
+    def __init__(self, ask_tracer: Callable[[int], bool]) -> None:
+        """`ask_tracer` says if a thread that the host already traces is known to have none."""
         self._answers: dict[int, tuple[list[int], bool]] = {}
+        self._ask_tracer = ask_tracer
 
     def may_be_set(self, pid: int) -> bool:
         if pid not in self._answers or self._answers[pid][0] != process_tree.all_switches(pid):
-            thread, hold = process_tree.living_thread(pid), Hold()
-            try:
-                is_unset = hold.run(lambda: _has_none(hold, thread))
-            finally:
-                hold.release()
+            tracer = _tracer(thread := process_tree.living_thread(pid))
+            if tracer:
+                is_unset = self._ask_tracer(thread)
+            else:
+                hold = Hold()
+                try:
+                    is_unset = bool(hold.run(lambda: _has_none(hold, thread)))
+                finally:
+                    hold.release()
             deadline = time.monotonic() + LONGEST_SECONDS
-            while not _is_asleep(thread) and time.monotonic() < deadline:
+            while not _is_asleep(thread, tracer) and time.monotonic() < deadline:
                 time.sleep(0.001)
             self._answers[pid] = process_tree.all_switches(pid), not is_unset
         return self._answers[pid][1]
 
 
-def _is_asleep(thread: int) -> bool:
+def _tracer(thread: int) -> int:
+    return int(process_tree.read_fields(f"/proc/{thread}/status").get("TracerPid", "0"))
+
+
+def _is_asleep(thread: int, tracer: int) -> bool:
     """Its call shows only once it has left the CPU."""
     with suppress(OSError):
-        is_untraced = process_tree.read_fields(f"/proc/{thread}/status").get("TracerPid", "0") == "0"
-        return is_untraced and not process_tree.read(f"/proc/{thread}/syscall").startswith("running")
+        is_let_go = _tracer(thread) in (0, tracer)
+        is_let_go &= process_tree.read_fields(f"/proc/{thread}/status").get("State", "X")[0] not in "tR"
+        return is_let_go and not process_tree.read(f"/proc/{thread}/syscall").startswith("running")
     return True
 
 
@@ -53,11 +65,20 @@ def _has_none(hold: Hold, thread: int) -> bool:
         return False
     if before[mending.RESULT] == mending.RESTART_FROM_BLOCK:  # after which /proc would not show the call
         before[mending.RESULT] = mending.RESTART_UNLESS_HANDLED
-    asking, mask = mending.calling(before, _GETITIMER), ptrace.signal_mask(thread)
-    answer = before[mending.STACK] - _RED_ZONE - _ANSWER_BYTES
+    return answers_none(thread, mending.calling(before, _GETITIMER), before)
+
+
+def answers_none(thread: int, at_a_call: list[int], afterwards: list[int]) -> bool:
+    """Of a stopped thread, given registers with which it would make a call next, and those to leave it."""
+    asking, mask = at_a_call.copy(), ptrace.signal_mask(thread)
+    answer = asking[mending.STACK] - _RED_ZONE - _ANSWER_BYTES
+    asking[mending.RESULT] = _GETITIMER
     asking[mending.ARGUMENTS[0]], asking[mending.ARGUMENTS[1]] = signal.ITIMER_REAL, answer
     ptrace.set_signal_mask(thread, (1 << 64) - 1)
     ptrace.set_registers(thread, asking)
+    former = b""
+    with suppress(OSError):
+        former = calls.memory(thread, answer, _ANSWER_BYTES)  # a mended call keeps its arguments there
     try:
         if not (_goes_to_a_calls_edge(thread) and _goes_to_a_calls_edge(thread)):
             return False
@@ -66,7 +87,9 @@ def _has_none(hold: Hold, thread: int) -> bool:
     except OSError:
         return False
     finally:
-        ptrace.set_registers(thread, before)
+        with suppress(OSError):
+            calls.put_memory(thread, answer, former)
+        ptrace.set_registers(thread, afterwards)
         ptrace.set_signal_mask(thread, mask)
 
 
