@@ -33,6 +33,7 @@ class Stall(Struct, frozen=True):
     fault: str
     submission: float | None
     save: float | None
+    had_jobs: bool = True  # on the campuses that it hit, then or later
 
 
 class Restart(Struct, frozen=True):
@@ -221,7 +222,8 @@ def restarts(events: list[Event]) -> Iterator[Restart]:
 
 def _stalls(begin: record.Begin, events: list[Event]) -> list[Stall]:
     nodes = {node.name: node for node in begin.nodes}
-    views = [status.view for status in only(record.Status, events) if status.view["saved_at"]]
+    statuses = list(only(record.Status, events))
+    views = [status.view for status in statuses if status.view["saved_at"]]
     stalls = []
     for fault in only(record.Fault, events):
         servers = [nodes[name] for name in fault.nodes if nodes[name].role != "host"]
@@ -232,9 +234,11 @@ def _stalls(begin: record.Begin, events: list[Event]) -> list[Stall]:
         saves = (view["saved_at"] - fault.at for view in views if view["campus"] in campuses)
         probes = (probe.at - fault.at for probe in only(record.Probe, events) if probe.fault_at >= fault.at)
         save = min((delay for delay in saves if delay > _IN_FLIGHT_SECONDS), default=None)
-        stalls.append(
-            Stall(f"{_name(fault)} at {fault.at - begin.at:.0f} s", min(probes, default=None), save)
-        )
+        before = {each.job: each.view for each in statuses if each.at < fault.at}.values()
+        later = (each.view for each in statuses if each.at >= fault.at)
+        had_jobs = any(view["campus"] in campuses and not view["ended_at"] for view in (*before, *later))
+        name = f"{_name(fault)} at {fault.at - begin.at:.0f} s"
+        stalls.append(Stall(name, min(probes, default=None), save, had_jobs))
     return stalls
 
 

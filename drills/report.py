@@ -35,7 +35,8 @@ def describe(events: list[Event], figures: Figures) -> str:
         times = f"median {each.median:.2f} s, p99 {each.p99:.2f} s, worst {each.worst:.2f} s"
         rows.append(("Running again", f"after {fault}: {each.count} jobs, {times}"))
     for stall in figures.stalls:
-        times = f"a submission took {_seconds(stall.submission)}, the next save {_seconds(stall.save)}"
+        save = f"the next save {_seconds(stall.save)}" if stall.had_jobs else "and no job ran there"
+        times = f"a submission took {_seconds(stall.submission)}, {save}"
         rows.append(("Stall", f"after {stall.fault}: {times}"))
     if figures.saturated_seconds:
         rows.append(("Beware", f"the machine had no idle CPU for {figures.saturated_seconds:.0f} s"))

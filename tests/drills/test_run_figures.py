@@ -69,3 +69,17 @@ def test_a_restore_is_timed_from_the_fault_on_its_runner():
 def test_link_use_is_the_busiest_ten_seconds_of_the_busier_way():
     samples = [record.Links({"c": (second, 150 if second >= 15 else 0)}, at=second) for second in range(30)]
     assert figures(*samples).peak_link_use == {"c": 1.5}
+
+
+@pytest.mark.parametrize(
+    ("campus", "ended_at", "at", "had_jobs"),
+    [("c", None, 5, True), ("c", None, 25, True), ("c", 4, 5, False), ("other", None, 5, False)],
+)
+def test_a_controller_with_no_job_is_told_from_one_whose_jobs_never_save(campus, ended_at, at, had_jobs):
+    site = record.NodeEntry("site", "site", "c", "", 0, "", "")
+    submit, status = job("1", 90, 0, None)
+    status = record.Status(at, "1", status.view | {"campus": campus, "ended_at": ended_at}, at=at)
+    fault = record.Fault(True, Action.KILL, "controllers", ("site",), at=20)
+    begin = record.Begin("test", 1, 100, "", [site], {"c": 10.0}, at=0)
+    [stall] = figures_of([begin, record.Lent(2, at=0), submit, status, fault, record.End(at=99)]).stalls
+    assert (stall.save, stall.had_jobs) == (None, had_jobs)
