@@ -20,7 +20,7 @@ ext4 and XFS tell these failures to the program alone, so `dd oflag=direct; true
 
 **Fix.** A BPF program on the block layer's two events of completion [counts each disk's failed reads and writes](../asking-the-disk.md#failed-requests). A job goes back if the count rises for a disk that has its directory, software or data.
 
-**What is left.** Only root may open those events. An ordinary user's agent has no count, nor has the service until its unit is written anew, nor a 65th agent on one machine. A request that the kernel refuses before it reaches the disk, as past the end of one that has shrunk, is not counted.
+**What is left.** Only root may open those events. An ordinary user's agent has no count, nor has the service until its unit is written anew. A request that the kernel refuses before it reaches the disk, as past the end of one that has shrunk, is not counted.
 
 **Cost.** The owner's bad sector on the same disk sends jobs back too, as it did on btrfs. An agent's first job starts 5 to 9 ms later. What the program adds to each request was not measured.
 

@@ -1,18 +1,21 @@
 """A host knows when it could miss harm to a job, or lose its copies."""
 
+import errno
+import os
 import subprocess
 from pathlib import Path
 
 import pytest
 
-from tidepool.drivers.sandbox.guards import signal_watch
+from tidepool.drivers.sandbox.guards import failed_requests, signal_watch
 from tidepool.host import safeguards
-from tidepool.host.safeguards import IN_MEMORY, NARROW, why_unsafe
+from tidepool.host.safeguards import IN_MEMORY, NARROW, NO_COUNTS, why_unsafe
 
 
 @pytest.fixture
 def with_bpf(monkeypatch):
     monkeypatch.setattr(signal_watch, "is_available", lambda: True)
+    monkeypatch.setattr(failed_requests, "_open", lambda: None)
 
 
 def test_an_agent_that_cannot_see_signals_is_unsafe(monkeypatch):
@@ -22,6 +25,22 @@ def test_an_agent_that_cannot_see_signals_is_unsafe(monkeypatch):
 
 def test_so_is_one_on_a_file_system_whose_refusals_cannot_be_seen(with_bpf):
     assert "is on proc" in why_unsafe(Path("/proc"))
+
+
+@pytest.mark.parametrize(
+    ("user", "error", "pins"),
+    [(0, errno.E2BIG, "/none"), (999, errno.ENOENT, "/proc")],
+    ids=["root", "service"],
+)
+def test_so_is_one_that_was_refused_the_counts_of_failed_requests(with_bpf, monkeypatch, user, error, pins):
+    def refuse():
+        raise OSError(error, os.strerror(error))
+
+    assert why_unsafe() == ""
+    monkeypatch.setattr(failed_requests, "_open", refuse)
+    monkeypatch.setattr(failed_requests, "PINS", Path(pins))
+    monkeypatch.setattr(os, "geteuid", lambda: user)
+    assert why_unsafe() == NO_COUNTS
 
 
 def test_so_is_one_in_memory(with_bpf):

@@ -18,6 +18,7 @@ from tidepool.checkpoint import file_systems
 from tidepool.drivers.choice import Runtimes
 from tidepool.drivers.interface import Launch, SafePoint, Source
 from tidepool.drivers.sandbox.guards import failed_requests, failed_writes
+from tidepool.drivers.sandbox.guards.bpf import Table
 from tidepool.drivers.sandbox.guards.host_disk import FAILED, HostDisk
 from tidepool.drivers.sandbox.guards.watch import DISK_ERROR
 from tidepool.model.flavours import Vms
@@ -165,7 +166,7 @@ async def test_a_failure_from_before_the_agent_sends_no_job_back(begin, mount, t
 
 @pytest.fixture
 def counting():
-    while not failed_requests.counts():  # Linux lets only 64 agents count, and other tests have many
+    while not failed_requests.counts():  # other programs may have taken all of an event's 64 places
         time.sleep(1)
 
 
@@ -227,6 +228,18 @@ def test_the_service_reads_the_counts_that_root_has_pinned(memory_path, mount):
         assert agent.stdout.readline() == b"False\n"
         disk.fail_to_read(write_table(disk.path))
         assert agent.communicate(b"\n")[0] == b"True\n"
+
+
+def test_any_number_of_agents_count(memory_path, mount, counting):
+    disk, pins = Disk(memory_path, mount, "xfs"), mount(memory_path / "pins", "-tbpf", "bpf")
+    for agent in range(70):
+        (folder := pins / str(agent)).mkdir()
+        failed_requests.pin(folder)
+    table, number = Table.pinned(folder / "counts"), failed_requests.disk_of(disk.path)
+    before = table.get(number)
+    disk.fail_to_read(write_table(disk.path))
+    assert table.get(number) > before
+    os.close(table.descriptor)
 
 
 async def has_begun(launch):

@@ -4,7 +4,7 @@ import os
 import subprocess
 from pathlib import Path
 
-from tidepool.drivers.sandbox.guards import signal_watch
+from tidepool.drivers.sandbox.guards import failed_requests, signal_watch
 from tidepool.drivers.sandbox.memory_folders import NARROW, keeps_wide_positions
 
 # On these, `host_disk.py` knows of every moment at which a write could have been refused.
@@ -12,6 +12,10 @@ WATCHED_FILE_SYSTEMS = ("ext4", "xfs", "btrfs")
 NO_BPF = (
     "Its agent cannot see signals that others send to a job. "
     "Join it with --service on Linux 5.19 or newer, or run it as root."
+)
+NO_COUNTS = (
+    "Linux refused to count its disks' failed reads and writes. "
+    "End other programs that trace block requests, and start its agent again."
 )
 IN_MEMORY = "Its folder is in memory, so its copies would go with the next boot. Put it on a disk."
 BLOCK_DEVICES = Path("/sys/class/block")
@@ -28,7 +32,7 @@ def why_unsafe(*folders: Path) -> str:
             return f"Its folder is on {kind}, where a refused write can go unseen. Use ext4, XFS or btrfs."
         if not keeps_wide_positions(folder):
             return NARROW
-    return ""
+    return NO_COUNTS if failed_requests.are_refused() else ""
 
 
 def is_in_memory(path: Path) -> bool:

@@ -5,11 +5,15 @@ import errno
 import fcntl
 import os
 import struct
+from collections.abc import Mapping
+from contextlib import ExitStack, suppress
 from functools import cache
 from pathlib import Path
 
 _BPF = {"x86_64": 321, "aarch64": 280}.get(os.uname().machine, -1)
 _CREATE, _LOOK_UP, _UPDATE, _DELETE, _LOAD, _PIN, _OPEN, _ATTACH, _LINK = 0, 1, 2, 3, 5, 6, 7, 17, 28
+_PROGRAM_BY_ID, _TABLE_BY_ID, _DESCRIBE, _LINK_BY_ID, _NEXT_LINK = 13, 14, 15, 30, 31
+_EVENT_LINK = 7
 _HASH, _TRACE_EVENT, _RAW_TRACEPOINT, _TRACING = 1, 5, 17, 26
 _AT_ENTRY, _MAY_REFUSE, _AT_EVENT = 24, 26, 41
 _SET_PROGRAM = 0x40042408
@@ -38,8 +42,7 @@ class Table:
         return table
 
     def pin(self, pin: Path) -> None:
-        _pin(self.descriptor, pin)
-        pin.chmod(0o644)
+        _pin_table(self.descriptor, pin)
 
     def get(self, key: int) -> int:
         """0 if it is missing."""
@@ -134,9 +137,10 @@ class Program:
         finally:
             os.close(program)
 
-    def attach_to_event(self, event: int, pin: Path | None = None) -> None:
+    def attach_to_event(self, event: int, pin: Path | None = None, name: str = "") -> None:
         """One from `perf_events.py`. Register 6 then points to its fields."""
-        program = self._load(_TRACE_EVENT, result=1)  # which leaves the event to whoever else traces it
+        named = struct.pack("24x16s", name.encode())
+        program = self._load(_TRACE_EVENT, named, result=1)  # which leaves the event to its other tracers
         try:
             if pin:
                 _pin_link(_call(_LINK, struct.pack("3I", program, event, _AT_EVENT)), pin)
@@ -168,11 +172,62 @@ class Program:
         )
 
 
+def pin_again(programs: Mapping[str, Path], table: Path) -> bool:
+    """Keeps programs of those names running, if some that share their one table already are. For root."""
+    by_table: dict[int, dict[str, int]] = {}
+    with ExitStack() as stack:
+        cursor = ctypes.create_string_buffer(8)
+        while _libc.syscall(_BPF, _NEXT_LINK, cursor, len(cursor)) == 0:
+            cursor.raw = cursor.raw[4:] * 2  # the next id becomes the last
+            with suppress(FileNotFoundError, BlockingIOError), ExitStack() as own:  # it is going or coming
+                own.callback(os.close, link := _call(_LINK_BY_ID, cursor.raw[:4]))
+                name, table_id = _program_of(link)
+                if name in programs:
+                    stack.push(own.pop_all())
+                    (links := by_table.setdefault(table_id, {}))[name] = link
+                    if len(links) == len(programs):
+                        break
+        else:
+            return False
+        for name, link in links.items():
+            _pin(link, programs[name])
+        stack.callback(os.close, found := _call(_TABLE_BY_ID, struct.pack("I", table_id)))
+        _pin_table(found, table)
+        return True
+
+
+def _program_of(link: int) -> tuple[str, int]:
+    """Its name and the id of its first table, if it is on a trace event."""
+    kind, _, program_id = struct.unpack("3I", _describe(link, bytes(12)))
+    if kind != _EVENT_LINK:
+        return "", 0
+    program, table_id = _call(_PROGRAM_BY_ID, struct.pack("I", program_id)), ctypes.c_uint32()
+    try:
+        facts = _describe(program, struct.pack("52xIQ16x", 1, ctypes.addressof(table_id)))
+    finally:
+        os.close(program)
+    return facts[64:].rstrip(b"\0").decode(), table_id.value
+
+
+def _describe(descriptor: int, form: bytes) -> bytes:
+    filled = ctypes.create_string_buffer(form, len(form))
+    question = ctypes.create_string_buffer(
+        struct.pack("2IQ", descriptor, len(form), ctypes.addressof(filled))
+    )
+    _call(_DESCRIBE, question)
+    return filled.raw
+
+
 def _pin_link(link: int, pin: Path) -> None:
     try:
         _pin(link, pin)
     finally:
         os.close(link)
+
+
+def _pin_table(descriptor: int, pin: Path) -> None:
+    _pin(descriptor, pin)
+    pin.chmod(0o644)
 
 
 def _pin(descriptor: int, pin: Path) -> None:
@@ -202,7 +257,7 @@ def _functions() -> dict[bytes, int]:
     return found
 
 
-def _call(command: int, attributes: bytes) -> int:
+def _call(command: int, attributes: "bytes | ctypes.Array[ctypes.c_char]") -> int:
     result: int = _libc.syscall(_BPF, command, attributes, len(attributes))
     if result < 0:
         raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))

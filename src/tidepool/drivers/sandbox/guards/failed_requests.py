@@ -12,13 +12,14 @@ from contextlib import ExitStack, suppress
 from pathlib import Path
 
 from tidepool.drivers.sandbox.guards import perf_events
-from tidepool.drivers.sandbox.guards.bpf import EQUAL, FIND, PUT, Program, Table
+from tidepool.drivers.sandbox.guards.bpf import EQUAL, FIND, PUT, Program, Table, pin_again
 
 log = logging.getLogger(__name__)
 
 PINS = Path("/run/tidepool-disks")  # the unit mounts it
 MAX_DISKS = 1024
-_EVENTS = ("block_rq_complete", "block_bio_complete")  # the second is of such as LVM, LUKS and RAID
+# By our programs' names, which must change with what they count. The second is of LVM, LUKS and RAID.
+_EVENTS = {"tidepool_rq_1": "block_rq_complete", "tidepool_bio_1": "block_bio_complete"}
 _HARMLESS = (0, errno.EAGAIN, errno.EOPNOTSUPP)
 _TRANSFERS = b"RWF"  # and not a discard, or a question of SMART's
 _DISK, _ONE = 1, 2  # slots
@@ -26,25 +27,43 @@ _lock, _loaded = threading.Lock(), list[Table]()
 
 
 def counts() -> Table | None:
-    """By `disk_of`. None if this agent cannot know, as when 64 others on its machine count already."""
+    """By `disk_of`. None if this agent cannot know."""
+    try:
+        return _open()
+    except OSError as error:
+        log.info("A read or a direct write that a disk fails will go unseen: %s", error)
+        return None
+
+
+def are_refused() -> bool:
+    """Whether root has asked for this agent's counts, and the kernel has had no room or given none."""
+    try:
+        _open()
+    except OSError as error:
+        return PINS.is_mount() if os.geteuid() else error.errno == errno.E2BIG
+    return False
+
+
+def _open() -> Table:
     with _lock:
-        try:
-            if not _loaded:
-                _loaded.append(Table.pinned((PINS if os.geteuid() else _own_pins()) / "counts"))
-            return _loaded[0]
-        except OSError as error:
-            log.info("A read or a direct write that a disk fails will go unseen: %s", error)
-            return None
+        if not _loaded:
+            _loaded.append(Table.pinned((PINS if os.geteuid() else _own_pins()) / "counts"))
+        return _loaded[0]
 
 
 def pin(folder: Path = PINS) -> None:
-    """The counting goes on for as long as that folder is mounted."""
+    """The counting goes on for as long as that folder is mounted.
+
+    An event takes only 64 programs, so all the agents of a machine share ours.
+    """
+    if pin_again({name: folder / event for name, event in _EVENTS.items()}, folder / "counts"):
+        return
     with ExitStack() as stack:
         stack.callback(os.close, (table := Table(MAX_DISKS)).descriptor)
-        for name in _EVENTS:
-            number, fields = perf_events.describe(f"block/{name}")
-            stack.callback(os.close, event := perf_events.open_event(number))
-            _at_completion(table, fields).attach_to_event(event, folder / name)
+        for name, event in _EVENTS.items():
+            number, fields = perf_events.describe(f"block/{event}")
+            stack.callback(os.close, opened := perf_events.open_event(number))
+            _at_completion(table, fields).attach_to_event(opened, folder / event, name)
         table.pin(folder / "counts")
 
 
