@@ -22,6 +22,9 @@ The job of 4.2 GB now pauses for 3.7 to 4.4 s, and came back with every page rig
 **The job of 8.8 GB, again.** It ran once on three hosts that shared two cores, with 8 bytes of data in each page. Three pauses took 6.4 to 8.4 s, and a save about 30 s. Its state was 118 MB, and a delta 79 MB though it had written nothing there.
 It started on another host 10 s after its own was killed. After a later restore every page was right. Nothing was tried to make it quicker.
 
+**That delta is the manifest.** Each of the 2.15 million pages is a block, and has a name of 34 bytes, which does not compress: 73 MB, and the rest is their positions. A manifest over 12 MiB is [sent whole](../copy-store.md), since zstd needs its base in memory as a dictionary. Such a manifest, offered against itself, took 78.8 MB, and one of 320,000 blocks took 1,234 bytes.
+Any job with over 330,000 blocks pays that, which for dense memory is 21 GB and 0.06% of it. To compress it piece by piece against its base would end that, but needs a new kind of offer. That was not built.
+
 **Cost.** A manifest may take 224 MB, and not 64. A host of 0.5.1 refuses a copy with more blocks than it could have saved.
 
 **Tests.** `tests/snapshot/test_scattered_pages.py`.

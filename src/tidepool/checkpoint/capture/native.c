@@ -196,22 +196,25 @@ typedef struct { Print print; int64_t lender; } Version;
  * remainder by `plain_end`. `versions` has room for CELL for each process. Returns 0 or an errno. */
 int find_lenders(const Key *key, const int *memories, const Piece *pieces, size_t count, int64_t plain_end,
                  Version *versions, int16_t *lenders) {
-    char buffer[CELL * PAGE] __attribute__((aligned(64)));
-    Print prints[CELL];
-    int known[CELL] = {0};
+    char buffer[CELL * PAGE] __attribute__((aligned(64))), latest[CELL][PAGE] __attribute__((aligned(64)));
+    int known[CELL] = {0}, ages[CELL]; /* of the `latest` at each place, which is quicker to compare than to hash */
     for (const Piece *it = pieces; it < pieces + count; it++) {
         if (it > pieces && it->place / CELL != it[-1].place / CELL) memset(known, 0, sizeof known);
         int error = move(0, memories[it->process], buffer, it->count * PAGE, it->place % plain_end * PAGE);
         if (error) return error;
-        fingerprint(key, buffer, it->count, prints);
         for (int page = 0; page < it->count; page++) {
             int at = (it->place + page) % CELL, age = known[at] - 1;
-            while (age >= 0 && memcmp(&versions[age * CELL + at].print, prints + page, sizeof *prints)) age--;
-            if (age < 0) {
-                int is_free = it->place < plain_end && !(prints[page].half[0] | prints[page].half[1]);
-                versions[(age = known[at]++) * CELL + at] = (Version){prints[page], is_free ? NOBODY : it->process};
+            if (!known[at] || memcmp(latest[at], buffer + page * PAGE, PAGE)) {
+                Print print;
+                fingerprint(key, memcpy(latest[at], buffer + page * PAGE, PAGE), 1, &print);
+                while (age >= 0 && memcmp(&versions[age * CELL + at].print, &print, sizeof print)) age--;
+                if (age < 0) {
+                    int is_free = it->place < plain_end && !(print.half[0] | print.half[1]);
+                    versions[(age = known[at]++) * CELL + at] = (Version){print, is_free ? NOBODY : it->process};
+                }
+                ages[at] = age;
             }
-            lenders[it->output + page] = versions[age * CELL + at].lender;
+            lenders[it->output + page] = versions[ages[at] * CELL + at].lender;
         }
     }
     return 0;
