@@ -33,4 +33,4 @@ On 0.6.0, 21 of seeds 0 to 199 broke rule 17. With the check of `status` on, 36 
 
 `--lost-work` binds the other modes too. On 0.6.0 about one seed in ten then failed, and one in five with `--reboots --cut-offs`. Of seven that were read, several were the check's own faults, since mended, and others were moves, which repeat the work done while their copy travels. The rest are unread, so it is off by default. The simulated hosts have no real memory, so they cannot show a capture that finds no room there.
 
-With `--lost-work --reboots`, seeds 161001103, 161001105, 161001107 and 161001120 fail. In the first three, by their traces, another fault cuts short a host's stop in an erased lab, or turns a restart of its agent into a reboot that erases it. In the last a job fails and is tried in a second lab, which the account does not know as its own failure. Of seeds 161001100 to 161001149, four failed before the fixes of moves and holds.
+With `--lost-work --reboots`, seeds 161001103, 161001105, 161001107 and 161001120 failed. In the first three, by their traces, another fault cuts short a host's stop in an erased lab, or turns a restart of its agent into a reboot that erases it. In the last a job fails and is tried in a second lab, which the account did not know as its own failure. It now does, and takes a stop that is cut short for a fault. That mended the last two. The first two had by then taken another course, and pass. Of seeds 161001100 to 161001149, four failed before the fixes of moves and holds.

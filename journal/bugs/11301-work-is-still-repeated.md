@@ -50,5 +50,4 @@ The same holds for any origin, parked or not. A paused trial is awaited for the 
 
 ## A start beside a host that is off
 
-`--seeds 161000073 --long-jobs` fails before and after these fixes. A host shuts down with no time of return. No other host can take its last capture, as they are off or full, so it leaves with that on its disk.
-Ten seconds later a holder returns, and a trial starts from the save. That gives way if the host is back before it is adopted. The account wants 180 s of waiting for any host that left in good order, and the manual promises that only for a reboot. Neither was changed.
+That is [11858](11858-a-host-that-is-off-is-not-awaited.md).

@@ -1,5 +1,7 @@
 """What the controller should do, and does not yet."""
 
+from math import inf
+
 import pytest
 from msgspec.structs import replace
 
@@ -8,8 +10,11 @@ from drills.chaos.peers import Peers
 from drills.chaos.process import sleep
 from drills.chaos.program import Program
 from tests.chaos.scripted import LONG, Pool
+from tests.site.test_site_drains import drain
 from tests.site.test_site_health import endings as endings
 from tests.site.test_site_platforms import OTHER, labs, saved_in
+from tests.site.test_site_reboots import reboot, repeated
+from tests.site.test_site_slow_moves import crossing
 from tidepool.host.core.events import Lending
 from tidepool.model.fleet import CampusPlan
 from tidepool.model.host_messages import TransferFault
@@ -153,3 +158,38 @@ def test_a_reclaimed_job_repeats_nothing_though_its_last_capture_is_held_up(monk
     agent.process.resume()
     pool.run(60)
     assert pool.starts(job)[-1].began_with == first.lines
+
+
+@open_bug("bug 11857: a parked capture is used only if two other labs could save it")
+def test_a_reboot_repeats_nothing_while_the_third_lab_is_drained():
+    pool = Pool(grid("north", 3, 1), imitates_snapshots=True)
+    pool.run(5)
+    drain(pool, "north-c1")
+    job = pool.submit(checkpoint_every=3600.0)
+    pool.run(200)
+    reboot(pool, pool.runner(job), 100.0)
+    pool.until(lambda: len(pool.starts(job)) == 2, 300)
+    assert pool.starts(job)[1].began_with == pool.starts(job)[0].lines
+
+
+@open_bug("bug 11858: a host that gave no time of return is awaited only as a silent one is")
+def test_a_host_that_shut_down_with_the_only_copy_of_much_work_is_awaited_for_three_minutes():
+    pool = Pool(grid("north", 4, 1), imitates_snapshots=True, least_draft_gain=inf)
+    job = pool.saved_job(checkpoint_every=3600.0)
+    runner = pool.runner(job)
+    others = [each for each in pool.machines.values() if each is not runner]
+    for machine in others:
+        machine.power_off()
+    pool.run(400)
+    runner.stop_agent()
+    pool.until(lambda: runner.agent is None, 900)
+    for machine in pool.machines.values():
+        pool.clock.after(170.0 if machine is runner else 10.0, machine.start)
+    pool.run(200)
+    assert repeated(pool, job) == 0
+
+
+@open_bug("bug 11859: a save would outlive the checkpoint that is on its way")
+def test_a_job_is_saved_while_its_copy_takes_minutes_to_cross_an_uplink():
+    pool, job, _ = crossing(size=300 * MIB)
+    pool.until_saved(job, 70)

@@ -7,7 +7,7 @@ import pytest
 from drills.chaos.layout import MIB, grid
 from tests.chaos.scripted import Pool
 from tests.site.test_site_alone import cut_off
-from tests.site.test_site_reboots import new_pool, reboot, repeated, with_an_old_save
+from tests.site.test_site_reboots import new_pool, reboot, reboot_all, repeated, with_an_old_save
 from tidepool.broker.core.schema import Account
 
 
@@ -53,7 +53,8 @@ def test_work_that_is_kept_from_a_long_cut_is_charged(south, loses_host):
     pool.run(3)
     report = pool.leader.meter.report(Account("ada", True, 1, 0), None, None)
     [usage], kept = report.users, pool.oracle.records[job].ran_seconds
-    assert 570 < kept <= usage.slot_seconds + 1 < kept + 40
+    assert len(pool.starts(job)[-1].lines) - 1 <= kept <= usage.slot_seconds + 1 < kept + 40
+    assert usage.slot_seconds > (590 if loses_host else 600)  # a lost host takes some work with it
 
 
 @pytest.mark.parametrize("is_replaced", [False, True])
@@ -88,6 +89,25 @@ def test_a_job_keeps_its_draft_if_its_host_is_lost_just_after_a_reboot():
     runner.power_off()
     pool.until(lambda: len(pool.starts(job)) == 3, 600)
     assert pool.starts(job)[2].origin.number >= draft.number
+
+
+@pytest.mark.parametrize(("undrafted", "pause"), [(0, 40), (300, 100), (300, 290), (300, 800)])
+def test_a_paused_trial_is_awaited_for_as_long_as_the_work_took_that_the_draft_lacks(undrafted, pause):
+    job = with_an_old_save(pool := new_pool())
+    pool.runner(job).declines = True
+    pool.run(undrafted)
+    pool.runner(job).declines = False
+    at_stake = pool.status(job).draft_age_seconds
+    runner = reboot_all(pool, job)
+    pool.until(lambda: len(pool.starts(job)) == 2, 400)
+    began, trial = pool.clock.now, pool.starts(job)[1]
+    runner.pause()
+    pool.run(pause)
+    runner.resume()
+    again = repeated(pool, job)
+    lost = len(trial.began_with) + pool.clock.now - began - len(pool.starts(job)[-1].lines)
+    assert again == 0 if pause < at_stake else again < at_stake + 2
+    assert lost < min(pause, 2 * at_stake) + 5
 
 
 def test_a_parked_capture_that_waits_for_a_slot_outlives_no_draft_either():

@@ -10,9 +10,9 @@ from tests.chaos.scripted import Pool
 from tests.site.test_site_drains import drain
 from tests.site.test_site_furthest_work import history, reclaim
 from tests.site.test_site_futile_work import north
-from tests.site.test_site_reboots import HEAVY
+from tests.site.test_site_reboots import HEAVY, reboot
 from tidepool.model.fleet import CampusPlan, LabPlan
-from tidepool.model.job import Cause
+from tidepool.model.job import Cause, Outcome
 from tidepool.model.views import ReleaseRequest
 
 
@@ -89,10 +89,10 @@ def test_an_old_order_stops_no_job():
     assert first.is_executing and first.machine.agent.core._capacity.instances[job].save.proposal
 
 
-def crossing():
+def crossing(size=100 * MIB):
     plans = tuple(CampusPlan(name, uplink=MIB) for name in ("north", "south"))
     pool = Pool([*grid("north", 3, 1), *grid("south", 3, 1)], plans, imitates_snapshots=True)
-    job = pool.saved_job(replace(HEAVY, size=100 * MIB, delta_size=MIB // 16), 600, checkpoint_every=10.0)
+    job = pool.saved_job(replace(HEAVY, size=size, delta_size=MIB // 16), 600, checkpoint_every=10.0)
     [first] = pool.starts(job)
     for machine in pool.holders(job):
         machine.become(dataclasses.replace(machine.desktop, slots=0))
@@ -143,7 +143,7 @@ def test_a_hold_over_thin_links_repeats_nothing_either(seconds, is_released_earl
     pool.finish(job)
 
 
-@pytest.mark.parametrize("stop", ["hold", "reclaim"])
+@pytest.mark.parametrize("stop", ["hold", "reclaim", "reboot"])
 def test_a_last_capture_is_saved_on_drained_holders(stop):
     pool = Pool(grid("north", 3, 1), imitates_snapshots=True)
     job = pool.saved_job(checkpoint_every=3600.0)
@@ -152,6 +152,8 @@ def test_a_last_capture_is_saved_on_drained_holders(stop):
     pool.run(30)
     if stop == "hold":
         pool.call(lambda core: core.control.save("ada", job, then_hold=True))
+    elif stop == "reboot":
+        reboot(pool, first.machine, 10.0)
     else:
         reclaim(first.machine)
     pool.run(30)
@@ -166,3 +168,29 @@ def test_a_job_is_not_stopped_for_a_hold_before_a_save_has_gone_well():
         holder.pause()
     pool.call(lambda core: core.control.save("ada", job, then_hold=True))
     pool.until_saved(job, 60)
+
+
+def reboot_in_the_capture_for_a_hold(is_signalled):
+    job = (pool := thin_pool()).submit(HEAVY, checkpoint_every=None)
+    pool.run(5)
+    [first] = pool.starts(job)
+    assert not first.machine.desktop.sees_signals
+    instance = first.machine.agent.core._capacity.instances[job]
+    pool.call(lambda core: core.control.save("ada", job, then_hold=True))
+    assert pool.run_until(lambda: instance.stays_stopped, 600, step=0.001) and instance.save.is_capturing
+    if is_signalled:
+        first.machine.agent.workers[first.ticket].signal(Outcome(Cause.EXITED, 0))
+    reboot(pool, first.machine, 20.0)
+    pool.until_state(job, "held", 600)
+    pool.call(lambda core: core.control.release("ada", job, ReleaseRequest()))
+    pool.until(lambda: len(pool.starts(job)) == 2, 600)
+    pool.finish(job)
+    return len(first.lines) - len(pool.starts(job)[1].began_with)
+
+
+def test_a_reboot_in_the_capture_for_a_hold_repeats_nothing():
+    assert reboot_in_the_capture_for_a_hold(is_signalled=False) == 0
+
+
+def test_that_capture_does_not_count_if_the_job_was_signalled_too():
+    assert reboot_in_the_capture_for_a_hold(is_signalled=True) > 10

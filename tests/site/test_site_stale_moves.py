@@ -129,7 +129,8 @@ def test_a_capture_that_seems_to_precede_its_order_is_not_taken_again(monkeypatc
     assert pool.starts(job)[1].origin.number == number + 1
 
 
-def test_a_moves_last_changes_reach_its_next_host_by_the_commit(monkeypatch):
+@pytest.mark.parametrize("runs_on", [False, True], ids=["stopped", "on a host of 0.6.0"])
+def test_a_moves_last_changes_reach_its_next_host_by_the_commit(monkeypatch, runs_on):
     def note(state, job, action):
         if isinstance(action, Save) and (target := job.run.move_target) and target.has_base(job.id):
             has_left = target in north(pool)._transfers.of(job)
@@ -140,7 +141,8 @@ def test_a_moves_last_changes_reach_its_next_host_by_the_commit(monkeypatch):
     last, change = [], CampusState.change
     pool, job, _ = far_from_any_copy()
     monkeypatch.setattr(CampusState, "change", note)
-    monkeypatch.setattr(Pace, "stops_for", lambda *_: "")  # as a host of 0.6.0
+    if runs_on:
+        monkeypatch.setattr(Pace, "stops_for", lambda *_: "")
     drain(pool, pool.runner(job).node)
     assert steps_lost(pool, job) < 10
     assert last == [(True, pool.starts(job)[1].machine.node)]

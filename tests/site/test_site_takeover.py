@@ -6,7 +6,10 @@ from msgspec.structs import replace
 
 from drills.chaos.layout import MIB, grid
 from tests.chaos.scripted import LONG, Pool
+from tidepool.broker.core.jobs.changes import Changes
 from tidepool.model.host_messages import News
+from tidepool.model.job import LentEpochs
+from tidepool.model.line import LENT_EPOCHS
 from tidepool.site.state import CampusState
 
 
@@ -24,10 +27,15 @@ def test_a_new_controller_brings_no_capture_forward_and_tells_holders_nothing_th
 
     orders, order = [], CampusState.order
     monkeypatch.setattr(CampusState, "order", lambda *call: (orders.append(call[1:]), order(*call)))
+    written, take, borrowed, lend = [], pool.oracle._take, [], Changes.lend
+    monkeypatch.setattr(pool.oracle, "_take", lambda record: (written.append(record), take(record)))
+    monkeypatch.setattr(Changes, "lend", lambda *call: (borrowed.append(call), lend(*call)))
     controller.process.kill()
     controller.start()
     pool.run(0.1 * interval)
     assert controller.core._campuses["north"].state.jobs[job].pace.interval < 0.8 * interval
-    assert replace(pool.oracle.records[job], lent=before.lent) == before
+    author = controller.core._campuses["north"].state.jobs[job].author
+    assert written == [replace(before, lent=LentEpochs(author, before.lent.first + LENT_EPOCHS))]
+    assert len(borrowed) == 1
     assert {host.name for host, each in orders if isinstance(each, News)} == {before.runner.host}
     pool.until(lambda: pool.oracle.records[job].next_number > before.next_number, 0.2 * interval)

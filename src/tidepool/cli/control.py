@@ -9,7 +9,7 @@ import click
 
 from tidepool.cli.options import DURATION, SIZE, Parsed, complete_job, connect, json_option, user_option
 from tidepool.cli.text import note, print_json, show_warnings
-from tidepool.client.saves import count_held
+from tidepool.client.saves import count_ended, count_held
 from tidepool.model.errors import Code, TidepoolError
 from tidepool.model.units import counted, parse_duration
 from tidepool.model.views import Saving
@@ -86,9 +86,12 @@ def hold(jobs: tuple[str, ...], now: bool, user: str | None) -> None:
     def save_and_hold(job: str) -> int:
         if (saving := saved(job)).unsaved:
             note(f"Warning: {_unsaved(job, saving)}, and went back to the last save.")
-        held = count_held(saving, connect(user).status(job))
-        if held < saving.jobs:
-            note(f"{job}: {counted(saving.jobs - held, 'job')} ended first.")
+        view = connect(user).status(job)
+        held, ended = count_held(saving, view), count_ended(saving, view)
+        if ended:
+            note(f"{job}: {counted(ended, 'job')} ended first.")
+        if released := saving.jobs - held - ended:
+            note(f"{job}: {counted(released, 'job')} released meanwhile.")
         return held
 
     _apply(save_and_hold, jobs, "held")

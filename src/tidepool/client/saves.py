@@ -92,9 +92,13 @@ def awaited(call: Caller, job: JobId, asked: Saving, seconds: float = float("inf
 
 
 def count_held(saving: Saving, view: JobView) -> int:
-    """Without those that ended while they were being saved."""
+    """Without those that ended or were released while they were being saved."""
+    return min(saving.jobs, (view.counts or {view.state: 1}).get(JobState.HELD, 0))
+
+
+def count_ended(saving: Saving, view: JobView) -> int:
     counts = view.counts or {view.state: 1}
-    return min(saving.jobs, sum(count for state, count in counts.items() if state not in FINAL_STATES))
+    return max(0, saving.jobs - sum(count for state, count in counts.items() if state not in FINAL_STATES))
 
 
 def has_old_work(view: JobView) -> bool:

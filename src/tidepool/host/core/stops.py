@@ -125,7 +125,7 @@ class Stop:
 class Hold(Enum):
     RUNS = auto()  # until its next safe point
     HALTING = auto()
-    STOPPED = auto()  # for the capture. It runs again only if that fails, and it was not halted.
+    STOPPED = auto()  # for the capture. It runs again only if that fails or is doubted, unless halted.
     KILLED = auto()
 
 

@@ -264,13 +264,16 @@ class Trials:
         return not has_draft and job.unsaved_seconds(host.since) > state.tuning.recheck_seconds
 
     def _may_be_paused(self, job: Job, host: Host) -> bool:
-        """A start from a draft below it would close it, so that waits as long as a takeover would."""
+        """A start from a draft below it would close it, so that waits as long as a takeover would.
+
+        If only its host has its origin, the work that the draft lacks is awaited for as long as it took.
+        """
         state, trial = self._state, trials_of(job.recorded)[-1]
-        at_stake = host.since - (job.run.started_at or host.since)
+        own = host.since - (job.run.started_at or host.since)
+        patience = min(own, state.tuning.trial_seconds(own))
         if trial.origin and trial.origin_proposal and not state.sources(job, trial.origin):
             earlier = seen_by(job.recorded, trial.origin.epoch).draft_proposal
-            at_stake += trial.origin_proposal.ran_seconds - (earlier.ran_seconds if earlier else 0.0)
-        patience = min(at_stake, state.tuning.trial_seconds(at_stake))
+            patience += trial.origin_proposal.ran_seconds - (earlier.ran_seconds if earlier else 0.0)
         return not state.clock.reached(host.since + patience)
 
     def _drop(self, job: Job, host: Host, why: str = "") -> None:
