@@ -24,6 +24,7 @@ class Machine(Hardware):
     def start(self) -> None:
         self._world.network.unpowered.discard(self.node)
         if self.agent and self.agent is self._stopping:  # a restart cuts the stop short
+            self._world.oracle.work.destroyed(self)
             self._end(self.agent)
         if self.agent is None and not self._is_scrapped:
             self.silent_until = min(self.silent_until, self._world.clock.now)

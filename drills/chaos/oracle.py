@@ -79,6 +79,7 @@ class Oracle:
         )  # hosts that the ledger has known to have it
         self._grants: dict[tuple[JobId, int], Placement] = {}
         self._lent: defaultdict[JobId, set[int]] = defaultdict(set)  # the first of each block of epochs
+        self._carried: dict[Placement, Checkpoint] = {}  # skipped origins whose proposals their trials had
         # The runner and save, for a trial with a lent epoch
         self._began_under: dict[Placement, tuple[Placement | None, Checkpoint | None]] = {}
         self._named_ahead: set[Key] = set()  # as drafts, by a controller without a broker
@@ -190,8 +191,7 @@ class Oracle:
 
     def shown(self, record: JobRecord) -> None:
         known = self.records.get(record.id)
-        is_written = _standing(record) in self._written[record.id, record.version]
-        is_written &= record.lent is None or record.lent.first in self._lent[record.id]
+        is_written = {_standing(record), record.lent} <= self._written[record.id, record.version]
         is_current = known is not None and is_written and _differs_by_remarks(record, known)
         durable = is_current or (known is not None and record.version < known.version)
         self._require(
@@ -373,7 +373,7 @@ class Oracle:
         self._world.log("ledger", new)
         old = self.records.get(new.id) or JobRecord(new.id, new.user, -1, JobState.QUEUED, new.needs)
         self.records[new.id], self._changed_at[new.id] = new, self._world.clock.now
-        self._written[new.id, new.version].add(_standing(new))
+        self._written[new.id, new.version] |= {_standing(new), new.lent}
         self.work.recorded(old, new)
         self.changes_of_state[new.user] += new.state is not old.state
         if new.state is not old.state:
@@ -568,8 +568,12 @@ class Oracle:
         """It really began with the saved checkpoint, or a draft of an instance that did, and so on."""
         origin = self.runs[placement.ticket].origin
         if origin != record.checkpoint:
-            named = {each.epoch for each in record.drafts if each == origin}
-            makers = [each for each in _line(record) if each.epoch in named]
+            makers = [each for each, draft in _drafts(record).items() if draft == origin]
+            for trial in record.trials:
+                if trial.origin_proposal:
+                    self._carried[trial.placement] = trial.origin_proposal.checkpoint
+            if origin and origin in record.drafts and self._carried.get(placement) == origin:
+                makers += [each for each in _line(record) if each.epoch == origin.epoch]
             makers += [each for each in left_out(record) if origin and each.epoch == origin.epoch]
             require(makers, "P2", f"{record.id} resumes from {origin}, which is not saved")
             if makers[0] != record.runner:

@@ -15,7 +15,7 @@ from drills.chaos.program import Lines, State
 from drills.chaos.run import Run
 from drills.chaos.stage import Stage
 from tidepool.model.ids import JobId
-from tidepool.model.job import Checkpoint, JobRecord, JobState
+from tidepool.model.job import Cause, Checkpoint, JobRecord, JobState
 from tidepool.model.reasons import Reason
 
 PROMISE = "rule 17"
@@ -83,7 +83,8 @@ class WorkAccount:
     def recorded(self, old: JobRecord, new: JobRecord) -> None:
         """A user's hold and a job's failure both go back to what was saved, and the manual says so."""
         is_held = new.state is JobState.HELD and new.reason_code == Reason.HELD_BY_OWNER
-        if (is_held and old.state is not JobState.HELD) or new.failures > old.failures:
+        is_tried_elsewhere = len(new.faults) > len(old.faults) and new.reason_code == Cause.EXITED
+        if (is_held and old.state is not JobState.HELD) or new.failures > old.failures or is_tried_elsewhere:
             self._discards.pop(new.id, None)
             for work in self._existing(new.id):
                 self._settled.add((work.run, len(work.lines)))
