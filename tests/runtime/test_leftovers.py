@@ -5,6 +5,7 @@ import time
 
 import pytest
 
+from tidepool import process_tree
 from tidepool.drivers.sandbox import daemons, leftovers
 from tidepool.model.job import Cause, Outcome
 
@@ -180,6 +181,33 @@ async def test_it_is_waited_for_however_it_rests(start, monkeypatch, rest):
 async def test_one_that_can_do_no_more_is_killed_without_blame(start, brief, wait):
     outcome = await (await start(detached(wait))).finish()
     assert outcome.is_success and outcome.detail.startswith("killed python3")
+
+
+@pytest.mark.parametrize(
+    ("wait", "is_spent"),
+    [
+        (f"{LISTENING}; server.accept()", True),
+        ("select.poll().poll()", True),
+        ("select.epoll().poll()", True),
+        ("select.poll().poll(2000)", False),
+        ("select.epoll().poll(2)", False),
+        ("(timer := threading.Timer(2, int)).start(); timer.join()", False),
+        ("signal.signal(signal.SIGALRM, lambda *_: None); signal.alarm(2); signal.pause()", False),
+    ],
+)
+async def test_one_whose_calls_proc_will_not_show_is_judged_like_any(start, monkeypatch, wait, is_spent):
+    """As an undumpable one is, by an agent that is not root."""
+
+    def read(path, read=process_tree.read):
+        if path.endswith("/syscall"):
+            raise PermissionError
+        return read(path)
+
+    monkeypatch.setattr(process_tree, "read", read)
+    monkeypatch.setattr(leftovers, "GRACE_SECONDS", 0.3)
+    monkeypatch.setattr(leftovers, "IDLE_SECONDS", 15.0)
+    job = await start(detached(f"{wait}\nopen('result', 'w')"))
+    assert (await job.finish()).is_success and (job.work / "result").exists() != is_spent
 
 
 GRADLE = "org.gradle.launcher.daemon.bootstrap.GradleDaemon"

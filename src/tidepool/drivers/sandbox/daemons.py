@@ -55,6 +55,8 @@ def can_do_no_more(pids: list[int], may_have_alarm: Callable[[int], bool]) -> bo
     clients = {pid: status for pid, status in _living(pids).items() if not _runs(pid, status, _SERVERS)}
     if all(_runs(pid, status, _IDLERS) or _serves_builds(pid, status) for pid, status in clients.items()):
         return True
+    if len(clients) > 1 and any(map(hides_its_calls, clients)):
+        return False  # another could wake it as it is let go, and its next call would not be seen
     before = list(map(process_tree.all_switches, clients))
     if not all(map(_waits_for_ever, clients)) or any(map(may_have_alarm, clients)):
         return False
@@ -122,19 +124,31 @@ def _has_timer(descriptor: int) -> bool:
 
 
 def _waits_for_ever(pid: int) -> bool:
-    """Unless another of them wakes it, or an alarm."""
+    """Unless another of them wakes it, or an alarm. Hidden calls are for whoever asks about alarms."""
     if process_tree.read(f"/proc/{pid}/timers"):
         return False
     try:
         if any(map(_has_timer, _borrowed(pid))):
             return False
+        if hides_its_calls(pid):
+            return [each["State"][0] for each in process_tree.thread_statuses(pid)] == ["S"]
         calls = (f"/proc/{pid}/task/{each}/syscall" for each in process_tree.threads(pid))
-        return all(_has_no_timeout(process_tree.read(path).split()) for path in calls)
+        return all(has_no_timeout(process_tree.read(path).split()) for path in calls)
     except OSError:
         return False
 
 
-def _has_no_timeout(call: list[str]) -> bool:
+def hides_its_calls(pid: int) -> bool:
+    """An undumpable process does, from all but root and its tracer."""
+    try:
+        process_tree.read(f"/proc/{pid}/syscall")
+    except PermissionError:
+        return True
+    return False
+
+
+def has_no_timeout(call: list[str]) -> bool:
+    """Given the call as /proc shows it."""
     if not (call and call[0].isdigit() and int(call[0]) in _TIMEOUTS):
         return False
     kind, place = _TIMEOUTS[int(call[0])]

@@ -1,5 +1,6 @@
 """Has a waiting process ask for its own alarm, which Linux shows to nobody else. All of it blocks."""
 
+import errno
 import os
 import signal
 import time
@@ -7,11 +8,18 @@ from collections.abc import Callable
 from contextlib import suppress
 
 from tidepool import process_tree
+from tidepool.drivers.sandbox import daemons
 from tidepool.drivers.sandbox.freezer import calls, mending, ptrace
 from tidepool.drivers.sandbox.freezer.hold import Hold
 
 LONGEST_SECONDS = 1.0  # for a thread to stop, and again to go back to sleep
 _GETITIMER, _ANSWER_BYTES, _RED_ZONE = 36, 32, 128
+_INTERRUPTED = (
+    -errno.EINTR,
+    mending.RESTART_IF_ASKED,
+    mending.RESTART_UNLESS_HANDLED,
+    mending.RESTART_FROM_BLOCK,
+)
 
 
 class Alarms:
@@ -23,10 +31,11 @@ class Alarms:
         self._ask_tracer = ask_tracer
 
     def may_be_set(self, pid: int) -> bool:
+        """If it hides its calls, a timeout counts as an alarm."""
         if pid not in self._answers or self._answers[pid][0] != process_tree.all_switches(pid):
             tracer = _tracer(thread := process_tree.living_thread(pid))
             if tracer:
-                is_unset = self._ask_tracer(thread)
+                is_unset = not daemons.hides_its_calls(pid) and self._ask_tracer(thread)
             else:
                 hold = Hold()
                 try:
@@ -63,9 +72,24 @@ def _has_none(hold: Hold, thread: int) -> bool:
     before = ptrace.registers(thread) if hold.is_interrupted(thread) else None
     if not before or mending.is_narrow(before) or mending.number_of(before) < 0:
         return False
+    is_hidden = daemons.hides_its_calls(thread)
+    if is_hidden and not _was_in_an_endless_wait(before):
+        return False
     if before[mending.RESULT] == mending.RESTART_FROM_BLOCK:  # after which /proc would not show the call
         before[mending.RESULT] = mending.RESTART_UNLESS_HANDLED
-    return answers_none(thread, mending.calling(before, _GETITIMER), before)
+    is_unset = answers_none(thread, mending.calling(before, _GETITIMER), before)
+    return is_unset and (not is_hidden or _is_left_alone(thread))
+
+
+def _was_in_an_endless_wait(registers: list[int]) -> bool:
+    call = [str(mending.number_of(registers)), *(f"{registers[at] % 2**64:x}" for at in mending.ARGUMENTS)]
+    return registers[mending.RESULT] in _INTERRUPTED and daemons.has_no_timeout(call)
+
+
+def _is_left_alone(thread: int) -> bool:
+    """It has no sibling, and no signal on its way, such as that of an alarm that has just rung."""
+    status = process_tree.read_fields(f"/proc/{thread}/status")
+    return status.get("Threads") == "1" and not (int(status["SigPnd"], 16) or int(status["ShdPnd"], 16))
 
 
 def answers_none(thread: int, at_a_call: list[int], afterwards: list[int]) -> bool:
