@@ -181,6 +181,7 @@ def reboot_in_the_capture_for_a_hold(is_signalled):
     if is_signalled:
         first.machine.agent.workers[first.ticket].signal(Outcome(Cause.EXITED, 0))
     reboot(pool, first.machine, 20.0)
+    assert is_signalled or pool.run_until(lambda: not instance.stays_stopped, 1, step=0.001)
     pool.until_state(job, "held", 600)
     pool.call(lambda core: core.control.release("ada", job, ReleaseRequest()))
     pool.until(lambda: len(pool.starts(job)) == 2, 600)
