@@ -8,8 +8,8 @@ State: fixed.
 
 **Cause.** Only the first byte order mark was removed, so the header did not look repeated. A nameless column counted as part of the header.
 
-**Fix.** A mark is removed at the start of any line. A value in a nameless last column is refused, unless it is words beside a number, which is a note.
+**Fix.** A mark is removed at the start of any line. A value in a nameless last column is refused. An exception for notes [failed](11793-a-spare-column-still-shifts.md).
 
-**Cost.** Other notes need a name for their column.
+**Cost.** Notes need a name for their column.
 
 **Test.** Two cases of `test_a_broken_table_is_refused_with_its_line`.

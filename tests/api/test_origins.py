@@ -90,6 +90,12 @@ def test_a_folder_or_part_of_a_dataset_is_refused(ada, origin):
     origin.files["/pub/runs"] = redirect("runs/")
     origin.files["/pub/runs/"] = lambda handler: handler.begin(200, 0, **{"Content-Type": "text/html"})
     assert "is a folder" in refusal(Code.INVALID, ada.submit, TRUE, data=[f"{origin.url}/pub/runs"])
+    json = b'[\r\n{ "name":"a", "type":"file", "mtime":"Sun, 10 Jan 2027 22:00:00 GMT", "size":1 }\r\n]'
+    for listing in json, b"[\r\n\r\n]", b'<?xml version="1.0"?>\r\n<list>\r\n</list>\r\n':
+        origin.files["/pub/runs/"] = listing
+        assert "is a folder" in refusal(Code.INVALID, ada.submit, TRUE, data=[f"{origin.url}/pub/runs"])
+    origin.files["/pub/runs/"] = b'[{"name": "a", "dose": 1}]'
+    assert ada.upload_data(f"{origin.url}/pub/runs")
     assert "whole dataset" in refusal(Code.INVALID, ada.submit, TRUE, data=["pool:runs/first"])
 
 

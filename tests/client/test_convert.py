@@ -153,6 +153,11 @@ def test_a_script_sees_its_own_indexes(convert, array, expected):
     assert printed(jobs) == [f"8 {index}\n" for index in expected]
 
 
+def test_braces_in_a_variable_are_no_column_of_an_uneven_array(convert):
+    jobs, _ = convert("#!/bin/sh\n#SBATCH -a 1,2,5 --export=K={x},L={index}\necho $K $L $SLURM_ARRAY_TASK_ID")
+    assert printed(jobs) == [f"{{x}} {{index}} {index}\n" for index in "125"]
+
+
 def test_a_script_is_known_by_its_directives_though_a_line_starts_with_queue(convert):
     [job], _ = convert("#!/bin/sh\n#SBATCH -J mine\nqueue () { true; }\nqueue 5\n")
     assert (job.name, job.command) == ("mine", ("/bin/sh", "./source"))

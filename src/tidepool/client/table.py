@@ -25,7 +25,6 @@ _AS_DISPLAYED = re.compile(  # 1,5 or 1.234,5 or 1 200 or (3), a typographic min
     r"[-+]?[\d.]+[,\xa0\u202f]\d[\d.,\xa0\u202f]*([eE][-+]?\d+)?|\([\d.,]+\)|\u2212[\d.,]+"
     r"|#(N/A|[A-Z/0]+[!?])"
 )
-_NUMBER = re.compile(r"[-+]?[\d.,]+([eE][-+]?\d+)?%?")
 _COMMENT = re.compile(r"#(?![0-9a-fA-F]{6,8}$)")  # and not a colour
 TOTAL = re.compile(r"(grand )?totals?:?", re.IGNORECASE)
 
@@ -109,12 +108,12 @@ def read_table(path: Path | str, templates: Sequence[str] = ()) -> Table:
     table = Table([], [], str(path))
     for line, cells in islice(below, MAX_ARRAY + 1):
         table.places.append(place := f"{path}, line {line} (row {len(table.rows) + 1})")
-        if not _is_within(cells, len(columns), len(header)):
+        if any(map(str.strip, cells[len(columns) :])):  # a note there cannot be told from a shifted value
             raise _invalid(
                 f"{place} has more values than the header. Put quotes around one that has {separator!r}, "
                 "or name every column."
             )
-        if len(columns) > 1 and _without_spare([cell.strip() for cell in cells]) == columns:
+        if len(header) > 1 and _without_spare([cell.strip() for cell in cells]) == columns:
             raise _invalid(f"{place} repeats the header. Delete it.")
         table.rows.append({name: cell for name, cell in zip(columns, cells, strict=False) if name})
     _refuse_rows_that_are_no_jobs(table)
@@ -129,13 +128,6 @@ def read_table(path: Path | str, templates: Sequence[str] = ()) -> Table:
 
 def _without_spare(cells: list[str]) -> list[str]:
     return cells[: max((at + 1 for at, cell in enumerate(cells) if cell), default=0)]
-
-
-def _is_within(cells: list[str], named: int, width: int) -> bool:
-    """A stray separator shifts a value into a spare column. Only words beside a number are surely a note."""
-    spare = [cell for cell in map(str.strip, cells[named:]) if cell]
-    is_a_note = named and spare and _NUMBER.fullmatch(cells[named - 1]) and not _NUMBER.fullmatch(spare[0])
-    return not spare or bool(is_a_note and not any(map(str.strip, cells[width:])))
 
 
 def find_header(text: str, path: Path | str, score: Callable[[list[str]], int]) -> tuple[str, int]:

@@ -13,6 +13,9 @@ MAX_VALIDATOR_CHARACTERS = 200
 _RANGE = re.compile(r"bytes[ =](\d{1,20})-(\d{1,20})/(\d{1,20})")
 _MARKUP = re.compile(rb"(\xef\xbb\xbf)?\s*<(?!\?xml(?!.*<html))", re.DOTALL)
 _TAG = re.compile(rb"<(html|body|form)\b", re.IGNORECASE)
+_LISTING = re.compile(  # nginx's, as JSON or XML
+    rb'\[\s*\n(\]\s*$|\{ "name":".*", "type":"\w+", "mtime":)|<\?xml version="1.0"\?>\s+<list>\s'
+)
 _OF_PLAIN_PAGES = {".html", ".htm", ".xhtml", ".shtml"}
 _OF_PAGES = {"", *_OF_PLAIN_PAGES, ".php", ".asp", ".aspx", ".jsp", ".cgi"}
 _SIGN_IN = r"\b(?:sign|log)[ _-]?[io]n\b"
@@ -70,6 +73,10 @@ def is_a_page(answer: ClientResponse) -> bool:
 
 def is_markup(beginning: bytes) -> bool:
     return bool(_MARKUP.match(beginning[:4096]) or _TAG.search(beginning[:4096].partition(b"\0")[0]))
+
+
+def is_a_listing(beginning: bytes) -> bool:
+    return bool(_LISTING.match(beginning[:4096]))
 
 
 def may_name_a_page(name: str) -> bool:

@@ -22,6 +22,7 @@ from tidepool.broker.core.schema import Fetched
 from tidepool.broker.vault.answers import (
     Version,
     asks_to_sign_in,
+    is_a_listing,
     is_a_page,
     is_fresh,
     is_markup,
@@ -208,10 +209,14 @@ class Download:
             raise self._failure("its server does not say whether it is an empty file or a folder")
 
     def _refuse_pages(self, answer: aiohttp.ClientResponse, url: Url, beginning: bytes) -> None:
-        if not is_a_page(answer) or (beginning and not is_markup(beginning)):
-            return
-        if unquote(url.path).endswith(f"/{self.url.name}/"):  # a web server adds the slash, and lists names
+        is_for_people = is_a_page(answer) and (not beginning or is_markup(beginning))
+        has_a_slash = unquote(url.path).endswith(
+            f"/{self.url.name}/"
+        )  # a web server adds it, and lists names
+        if has_a_slash and (is_for_people or is_a_listing(beginning)):
             raise self._failure(_IS_A_FOLDER)
+        if not is_for_people:
+            return
         if url.name != self.url.name:
             raise self._failure(
                 f"it redirects to the web page {url!r}, as if to sign in. Use a public or a signed address, "

@@ -15,6 +15,7 @@ from tidepool.client.convert.conversion import (
     WHERE_MAIL_GOES,
     Conversion,
 )
+from tidepool.client.convert.sweeping import escaped
 from tidepool.model.errors import TidepoolError
 from tidepool.model.job_paths import WORK
 from tidepool.model.limits import MAX_ARRAY, MAX_PRIORITY
@@ -88,6 +89,9 @@ def convert(conversion: Conversion) -> None:
                 conversion.remark(number, f"{name} is not set.")
     if b"\r" in conversion.path.read_bytes():
         conversion.remark(1, "The script has Windows line ends, which a shell misreads. Run dos2unix on it.")
+    if "each" in conversion.settings:
+        command, inputs = list(map(escaped, command)), list(map(escaped, inputs))
+        script.env = {name: escaped(value) for name, value in script.env.items()} | {_TASK: "{index}"}
     conversion.settings |= {"command": command, "inputs": list(dict.fromkeys(inputs)), "env": script.env}
 
 

@@ -87,9 +87,13 @@ def in_shell(words: Sequence[str], redirection: str = "") -> list[str]:
     return ["sh", "-c", f"exec {shlex.join(words)}{redirection}"]
 
 
+def escaped(text: str) -> str:
+    """So that a sweep takes none of its braces for a column."""
+    return re.sub(r"(?<!\$)\{([^{}]+)\}", lambda m: f"{{{m[0]}}}" if may_be_a_column(m[1]) else m[0], text)
+
+
 def _template(text: str, names: Mapping[str, str]) -> str:
-    escaped = re.sub(r"(?<!\$)\{([^{}]+)\}", lambda m: f"{{{m[0]}}}" if may_be_a_column(m[1]) else m[0], text)
-    return _MARKED.sub(lambda m: f"{{{names.get(m[1], m[1])}}}", escaped)
+    return _MARKED.sub(lambda m: f"{{{names.get(m[1], m[1])}}}", escaped(text))
 
 
 def _numbered_by_shell(sweep: Job) -> Job:
