@@ -6,7 +6,7 @@ State: partly fixed.
 
 **Cause.** Only the user's modules and the settings that the manual lists are compared. An object that can be pickled is taken to be what its pickle says.
 
-**Fix.** `csv`'s limit and dialects are now listed. So is any plain value that the script's text assigns to a library's attribute, as in `Image.MAX_IMAGE_PIXELS = None`, unless it is an absolute path.
+**Fix.** `csv`'s limit and dialects are now listed. So is any number or switch that the script's text assigns to a library's attribute, as in `Image.MAX_IMAGE_PIXELS = None`. A text is not, since it [may be a key](11795-a-scripts-key-goes-to-hosts.md).
 
 **Attempt at the rest.** `experiments/library_state.py` compares the plain variables of every loaded library with a fresh Python's, so that a call could be given those that differ, or fail. Of six settings it saw only Pillow's assignment. The others live in compiled code or inside objects. Meanwhile 24 variables differed with nothing set, such as addresses and start times, and giving a job those would harm it. So there is no general way to read what a function has set, and the list stays.
 

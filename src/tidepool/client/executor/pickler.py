@@ -28,7 +28,7 @@ from tidepool.client.executor.job import generators, lacking, unpickling
 from tidepool.client.executor.job.caches import entries_of
 from tidepool.client.executor.job.graph import CACHED, Graph, has_its_name, in_libraries
 from tidepool.client.executor.own_modules import OwnModules, imports_in, names_in, texts_in
-from tidepool.client.executor.views import as_part_of
+from tidepool.client.executor.views import as_part_of, in_its_byte_order
 
 _LOCKS = {type(make()): make for make in (threading.Lock, threading.RLock)}
 _GENERIC = functools.singledispatch(print).__code__  # type: ignore[attr-defined]
@@ -128,9 +128,14 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
     def _view(self, array: Any) -> Any:
         """An array that is part of another stays so."""
         kind = getattr(sys.modules.get("numpy"), "ndarray", None)
-        if not self._is_state or type(array) is not kind or type(array.base) is not kind:
-            return self._views.get(id(array))
-        return as_part_of(array.base, array)
+        if type(array) is not kind:
+            part, module = self._views.get(id(array)), type(array).__module__
+            if part and (module == "__main__" or module in self._own) and hasattr(array, "__dict__"):
+                return *part, vars(array), None, None, unpickling.adopt
+            return part
+        is_a_part = self._is_state and type(array.base) is kind
+        part = as_part_of(array.base, array) if is_a_part else self._views.get(id(array))
+        return part or in_its_byte_order(array)
 
     def _instance(self, value: Any) -> Any:
         """`pickle` would copy the attributes into a new dictionary, and so part those who share one."""

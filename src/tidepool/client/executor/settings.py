@@ -135,14 +135,14 @@ def library_settings(settings: list[_Setting] = _SETTINGS) -> list[tuple[str, st
 
 
 def assigned_settings(own: Container[str]) -> list[tuple[str, str, bytes]]:
-    """The plain values that the script assigns in a library, as in `Image.MAX_IMAGE_PIXELS = None`."""
+    """Numbers and switches that the script assigns in a library, as in `Image.MAX_IMAGE_PIXELS = None`."""
     script, found = vars(sys.modules["__main__"]), []
     for name, *path in _assigned_in(script.get("__file__") or ""):
         module = script.get(name)
         if isinstance(module, ModuleType) and module.__name__ not in own and module.__name__ not in _LOCAL:
             with suppress(AttributeError):
                 value: object = reduce(getattr, path, module)
-                if type(value) in (type(None), bool, int, float, str) and not os.path.isabs(str(value)):
+                if type(value) in (type(None), bool, int, float):  # a text may be a key
                     statement = _ASSIGN.format(".".join(path))
                     found.append((module.__name__, statement, pickle.dumps(value)))
     return found

@@ -1,6 +1,6 @@
 """Keeps the memory that a script's NumPy arrays share. `pickle` would give each a copy.
 
-A library's objects are not looked into: pandas, for one, shares memory only until a write.
+A library's object that pickles itself is not looked into: pandas, for one, shares memory only until a write.
 """
 
 import ctypes
@@ -10,12 +10,13 @@ from collections import deque
 from collections.abc import Container, Iterable, Iterator
 from functools import partial
 from itertools import combinations
-from types import CellType, FunctionType, MethodType, SimpleNamespace
+from types import CellType, FunctionType, MethodType, ModuleType, SimpleNamespace
 from typing import Any
 
 from tidepool.client.executor.job.unpickling import part_of
 
 _HOLDERS = (list, tuple, dict, deque, SimpleNamespace, CellType, MethodType, partial)
+_PICKLING = "__reduce__", "__reduce_ex__", "__getstate__", "__setstate__"
 _ATOMS = {type(None), bool, int, float, str, bytes}
 _MOST_COMPARED = 30  # arrays in one range of memory, which may yet have no element in common
 
@@ -23,7 +24,15 @@ _MOST_COMPARED = 30  # arrays in one range of memory, which may yet have no elem
 def as_part_of(whole: Any, array: Any) -> tuple[Any, ...] | None:
     if not (whole.flags.forc and array.size) or (whole.dtype.hasobject and array.dtype != whole.dtype):
         return None
-    return part_of, (whole, array.ctypes.data - whole.ctypes.data, array.shape, array.dtype, array.strides)
+    offset = array.ctypes.data - whole.ctypes.data
+    return part_of, (whole, offset, array.shape, array.dtype, array.strides, type(array))
+
+
+def in_its_byte_order(array: Any) -> tuple[Any, ...] | None:
+    """NumPy's own pickle may swap the bytes, under the views of them."""
+    if array.dtype.isnative or array.dtype.hasobject or not (array.flags.forc and array.size):
+        return None
+    return type(array), (array.shape, array.dtype, bytearray(array.ravel("K").view("u1")), 0, array.strides)
 
 
 def shared_views(variables: Iterable[object], own: Container[str], sent: Container[int]) -> dict[int, Any]:
@@ -53,18 +62,26 @@ def _reached(variables: Iterable[Any], own: Container[str], kind: type) -> Itera
         if type(value := waiting.pop()) in _ATOMS or id(value) in seen:
             continue
         seen.add(id(value))
-        if type(value) is kind:
-            yield value
+        if issubclass(type(value), kind):
+            if _pickles_as(type(value), kind):
+                yield value
+                waiting.append(getattr(value, "__dict__", None))
         elif type(value) is FunctionType:
             waiting += (value.__closure__, value.__defaults__, value.__kwdefaults__, vars(value))
         elif issubclass(type(value), type):
             waiting += vars(value).values() if value.__module__ == "__main__" else ()
-        elif issubclass(type(value), _HOLDERS) or _is_own(type(value), own):
+        elif _is_looked_into(type(value), own):
             waiting += gc.get_referents(value)
 
 
-def _is_own(kind: type, own: Container[str]) -> bool:
-    return kind.__module__ == "__main__" or kind.__module__ in own
+def _pickles_as(kind: type, base: type) -> bool:
+    return all(getattr(kind, name, None) is getattr(base, name, None) for name in _PICKLING)
+
+
+def _is_looked_into(kind: type, own: Container[str]) -> bool:
+    if issubclass(kind, _HOLDERS) or kind.__module__ == "__main__" or kind.__module__ in own:
+        return True
+    return bool(kind.__dictoffset__) and not issubclass(kind, ModuleType) and _pickles_as(kind, object)
 
 
 def _overlapping(arrays: list[Any]) -> Iterator[tuple[list[Any], int, int]]:

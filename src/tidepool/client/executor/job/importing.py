@@ -160,7 +160,9 @@ class Importer(Loader):
             for alias in statement.names:
                 self._run(ast.copy_location(ast.Import([alias]), statement), module, flags)
             return None
-        if not isinstance(error, Lacking) and sets_a_library_up(statement, module.__name__, self._sources):
+        if not isinstance(error, Lacking) and sets_a_library_up(
+            statement, module.__name__, self._sources, error
+        ):
             error.add_note(_MAY_SET_UP.format(file, statement.lineno))
             raise error
         for name in _bound_by(statement) - scope.keys():

@@ -72,7 +72,8 @@ class Looks:
         if not f"{text}/".startswith((*self._tops, *self._beside)) or "\0" in text:
             return
         name = str(path := PurePath(os.path.normpath(text)))
-        is_code = "__pycache__" in path.parts or name in self._files or name in sys.path  # which has come
+        on_the_path = (os.path.normpath(str(each)) for each in sys.path)
+        is_code = "__pycache__" in path.parts or name in self._files or name in on_the_path  # which has come
         if is_code or (name in self._holders and not is_listed) or _exists(name) or _is_harmless():
             return
         if folder := next((each for each in path.parents if str(each) in self._beside), None):

@@ -2,9 +2,10 @@
 
 import ast
 import sys
-from collections.abc import Iterator, Mapping
+from collections.abc import Container, Iterator, Mapping
 from functools import cache
-from types import FunctionType, ModuleType
+from traceback import walk_tb
+from types import ModuleType
 
 from .lacking import is_stand_in
 from .parcel import Source
@@ -12,15 +13,21 @@ from .parcel import Source
 _DEFINITIONS = (ast.FunctionDef, ast.AsyncFunctionDef, ast.ClassDef)
 # Their settings travel, or they have none that a failed statement could have been about to change.
 _HARMLESS = "bisect csv gc heapq json logging numpy pickle random shutil subprocess sys time urllib warnings"
+_UNNAMED_METHODS = {"__init__", "__post_init__", "__call__", "__enter__"}
 _OF_OS = {"environ", "putenv", "unsetenv", "umask"}
 
 
-def sets_a_library_up(statement: ast.stmt, module: str, own: Mapping[str, Source]) -> bool:
+def sets_a_library_up(
+    statement: ast.stmt, module: str, own: Mapping[str, Source], error: BaseException
+) -> bool:
     """By itself, in one of its blocks, or through the user's functions that it names."""
     if _library_of(vars(sys.modules[module]).get(_subject_of(statement)[0]), own) not in ("", "logging"):
         return True
     waiting: list[tuple[str, ast.stmt]] = [] if isinstance(statement, _DEFINITIONS) else [(module, statement)]
-    seen = set[str]()
+    # What was running may have been found in a table, by no name.
+    running = [(f.f_globals.get("__name__", ""), f.f_code) for f, _ in walk_tb(error.__traceback__)]
+    named = {(home, code.co_qualname.partition(".")[0]) for home, code in running}
+    methods, seen = _UNNAMED_METHODS | {code.co_name for _, code in running}, set[ast.stmt]()
     for home, code in waiting:
         nodes, scope = list(ast.walk(code)), getattr(sys.modules.get(home), "__dict__", {})
         imported = {name: source for name, source in _imports(nodes) if source not in own}
@@ -29,26 +36,45 @@ def sets_a_library_up(statement: ast.stmt, module: str, own: Mapping[str, Source
             is_harmless = library in ("os", "posix") and _OF_OS.isdisjoint([name, *attributes])
             if library and library not in _HARMLESS.split() and not is_harmless:
                 return True
-        names = {getattr(each, "id", None) or getattr(each, "attr", "") for each in nodes}
-        names |= {each.__name__ for each in map(scope.get, names) if type(each) is FunctionType}
-        names -= seen
-        seen |= names
+        named |= set(_named(nodes, scope, imported, own))
+        methods |= {each.attr for each in nodes if isinstance(each, ast.Attribute)}
         for each, source in own.items():
-            waiting += ((each, body) for name, body in _definitions(source.text) if name in names)
+            for name, body in _definitions(source.text):
+                is_meant = not named.isdisjoint([(each, name), ("", name)])
+                if is_meant and body not in seen and body.name in (name, *methods):
+                    seen.add(body)
+                    waiting.append((each, body))
     return False
 
 
+def _named(
+    nodes: list[ast.AST], scope: Mapping[str, object], libraries: Container[str], own: Container[str]
+) -> Iterator[tuple[str, str]]:
+    """The module and name of each function or class. The module is "" if only an import would show it."""
+    late = {each.asname or each.name.partition(".")[0]: each for each in nodes if isinstance(each, ast.alias)}
+    for name, *attributes in (_subject_of(each) for each in nodes if isinstance(each, ast.expr)):
+        if name in late and name not in libraries:
+            yield from (("", each) for each in (late[name].name, *attributes))
+        value = scope.get(name)
+        while attributes and issubclass(type(value), ModuleType):
+            value = vars(value).get(name := attributes.pop())
+        if not is_stand_in(value):
+            for each in (value, *(value if isinstance(value, type) else type(value)).__mro__):
+                if (module := str(getattr(each, "__module__", ""))) in own:
+                    yield from ((module, name), (module, str(getattr(each, "__name__", ""))))
+                    if "<locals>" in str(getattr(each, "__qualname__", "")):  # a decorator's
+                        yield "", name
+
+
 @cache
-def _definitions(text: bytes) -> list[tuple[str, ast.stmt]]:
-    """Functions and methods by name, and for a class what makes an instance."""
+def _definitions(text: bytes) -> list[tuple[str, ast.FunctionDef]]:
+    """Functions by their names, and methods by their classes'."""
     try:
         nodes = list(ast.walk(ast.parse(text)))
     except (SyntaxError, ValueError):
         return []
-    found: list[tuple[str, ast.stmt]] = [(x.name, x) for x in nodes if isinstance(x, ast.FunctionDef)]
-    for kind in (each for each in nodes if isinstance(each, ast.ClassDef)):
-        found += ((kind.name, x) for x in kind.body if getattr(x, "name", "").endswith("init__"))
-    return found
+    owners = {each: kind.name for kind in nodes if isinstance(kind, ast.ClassDef) for each in kind.body}
+    return [(owners.get(each, each.name), each) for each in nodes if isinstance(each, ast.FunctionDef)]
 
 
 def _imports(nodes: list[ast.AST]) -> Iterator[tuple[str, str]]:
@@ -72,7 +98,7 @@ def _library_of(value: object, own: Mapping[str, Source]) -> str:
     return module if isinstance(value, ModuleType) or any(value is each for each in variables) else ""
 
 
-def _subject_of(statement: ast.stmt) -> list[str]:
+def _subject_of(statement: ast.AST) -> list[str]:
     """The `a`, `b` and `c` of `a.b(...)` or `a.b().c = ...`."""
     node: ast.AST = statement.targets[0] if isinstance(statement, ast.Assign) else statement
     attributes = []

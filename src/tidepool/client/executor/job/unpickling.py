@@ -82,11 +82,13 @@ def adopt(instance: object, attributes: dict[str, object]) -> None:
         object.__setattr__(instance, "__dict__", attributes)
 
 
-def part_of(whole: Any, offset: int, shape: Any, dtype: Any, strides: Any) -> object:
-    if not dtype.hasobject:
-        return type(whole)(shape, dtype, whole, offset, strides)
-    rest = whole.ravel("K")[offset // whole.itemsize :]
-    return import_module("numpy.lib.stride_tricks").as_strided(rest, shape, strides)
+def part_of(whole: Any, offset: int, shape: Any, dtype: Any, strides: Any, kind: type) -> object:
+    if not dtype.hasobject or dtype.kind == "T":  # whose texts are held by the whole's own dtype
+        part = type(whole)(shape, whole.dtype if dtype.hasobject else dtype, whole, offset, strides)
+    else:
+        rest = whole.ravel("K")[offset // whole.itemsize :]
+        part = import_module("numpy.lib.stride_tricks").as_strided(rest, shape, strides)
+    return part if type(part) is kind else part.view(type=kind)
 
 
 def finish_array(array: Any, state: tuple[object, dict[str, object]]) -> None:
