@@ -51,6 +51,7 @@ class Change(NamedTuple):
 
     is_in_place: bool = False
     is_only_mode: bool = False
+    is_removed: bool = False  # from a folder that is an input
 
 
 def survey(top: str, wires: Container[str] = ()) -> dict[str, Seen]:
@@ -374,14 +375,25 @@ def _changes(before: dict[str, Seen], after: dict[str, Seen], mark: int) -> dict
     return found
 
 
-def _keep_inputs(changed: list[str], plan: dict[str, Any]) -> None:
+def _keep_inputs(found: dict[str, Change], before: Container[str], plan: dict[str, Any]) -> None:
     """Among the results. At home, later rules would read them as this one has left them."""
-    inputs, coming = set(plan["inputs"]), set(plan["updated"])
-    for path in changed:
-        places = [path, *map(str, PurePath(path).parents)]
-        if not inputs.isdisjoint(places) and coming.isdisjoint(places):
+    inputs, coming = set(plan["inputs"]), set(plan["made"])
+    for path, how in list(found.items()):
+        above = list(map(str, PurePath(path).parents))
+        folder = next((each for each in above if each in inputs), None)
+        is_aside = (
+            how.is_only_mode or "__pycache__" in path.split("/") or not coming.isdisjoint([path, *above])
+        )
+        if is_aside or not (folder or path in inputs):
+            continue
+        try:
+            mode = os.lstat(path).st_mode
+        except (FileNotFoundError, NotADirectoryError):
+            found[path] = Change(is_removed=path in before and os.path.isdir(folder or ""))
+            continue
+        if S_ISREG(mode) or (S_ISLNK(mode) and folder):
             os.makedirs(os.path.dirname(CHANGED_INPUTS + path), exist_ok=True)
-            shutil.copy2(path, CHANGED_INPUTS + path)
+            shutil.copy2(path, CHANGED_INPUTS + path, follow_symlinks=False)
 
 
 def _sums(tops: list[str], mark: int) -> dict[str, bytes]:
@@ -499,9 +511,8 @@ def main() -> None:
         for path, old in sums.items():
             if path in after and found.get(path, Change(True, True)).is_only_mode and _sum(path) != old:
                 found[path] = Change(is_in_place=True)
+        _keep_inputs(found, before, plan)
         changes.write_text(json.dumps(found))
-        rewritten = (path for path, how in found.items() if path in before and not how.is_only_mode)
-        _keep_inputs([path for path in rewritten if S_ISREG(after.get(path, Seen()).mode)], plan)
         if (complaint := Path(COMPLAINT)).exists():
             sys.exit(complaint.read_text())
 

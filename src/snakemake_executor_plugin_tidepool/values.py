@@ -75,18 +75,18 @@ def values_of(job: Any, made: set[Path], pickled: Pickling | None = None) -> dic
 
 
 def work_of(job: Any, made: set[Path]) -> bytes:
-    """The values that decide what it makes, alike in every run. Snakemake too takes inputs in any order."""
+    """The values that decide what it makes, alike in every run."""
     scope = job.rule.run_func.__globals__
     orders = [tuple(each) for each in scope.values() if isinstance(each, set | frozenset)]
     values = values_of(job, made, partial(canonical, from_sets=orders))
     inputs, places = values["input"]
     values["input"] = (
-        set(inputs),
-        {name: set(inputs[at : end or at + 1]) for name, (at, end) in places.items()},
+        _in_order(inputs, orders),
+        {name: _in_order(inputs[at : end or at + 1], orders) for name, (at, end) in places.items()},
     )
     values["resources"] = {k: v for k, v in values["resources"].items() if not _LIMIT.fullmatch(k)}
     for rule in values["rules"].values():
-        rule["input"] = set(rule["input"][0])
+        rule["input"] = _in_order(rule["input"][0], orders)
     del values["threads"]
     settings = (
         job.dag.workflow.workflow_settings.wrapper_prefix,
@@ -94,6 +94,15 @@ def work_of(job: Any, made: set[Path]) -> bytes:
     )
     config = _whole_or_in_parts(scope.get("config"), scope, set(), partial(canonical, from_sets=()))
     return canonical((values, config, str(settings)), {}) or os.urandom(16)
+
+
+def _in_order(files: list[str], orders: list[tuple[object, ...]]) -> object:
+    """Their order counts, as for `cat {input}`, unless they name a set's members in that set's order."""
+    for order in (each for each in orders if len(each) > 1):
+        rest = iter(files)
+        if all(any(str(member) in (file or "") for file in rest) for member in order):
+            return set(files)
+    return files
 
 
 def _whole_or_in_parts(value: Any, scope: dict[str, Any], seen: set[int], pickled: Pickling) -> object:

@@ -16,7 +16,7 @@ from tidepool.files.bundle import Kind
 from tidepool.files.excerpts import Tree, merged
 from tidepool.files.items import Item
 from tidepool.model.errors import TidepoolError
-from tidepool.model.spec import JobSpec
+from tidepool.model.spec import InputSource, JobSpec
 from tidepool.model.views import RerunRequest
 
 
@@ -113,3 +113,15 @@ def test_of_two_equal_folders_only_the_given_one_changes():
     job.rerun(["site/"])
     Path("code/conf/both").rename("code/conf/new")
     assert job.rerun(["code/"]) == {"conf/both", "conf/new"}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="11025: 0.6.0 does not say that it is a folder")
+def test_an_older_clients_own_rerun_keeps_the_other_folder_of_that_name():
+    make("code/conf/model", "site/conf/site")
+    job = Job([])
+    both = job.upload(packed_with_fetched([("conf", Path(each, "conf")) for each in ("code", "site")], None))
+    old = Submission("ada", JobSpec(("true",), inputs=both), 0, sources=(InputSource(),))
+    plan = InputPlan(["code/conf"], None, Path(), is_rerun=True)
+    old, rest = with_inputs_taken_out(old, RerunRequest(excerpts=plan.upload_excerpts(job.upload, None)))
+    job.submission = replace(old, spec=_as_asked(old.spec, rest))
+    assert job.files() == {"conf/model", "conf/site"}
