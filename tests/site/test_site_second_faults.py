@@ -132,3 +132,19 @@ def test_a_host_that_reboots_while_its_controller_is_paused_first_tells_the_next
     pool.controllers[f"{first.machine.desktop.campus}-site"].process.pause()
     reboot(pool, first.machine)
     assert repeated(pool, job) == 0
+
+
+def test_a_new_leader_whose_clock_is_then_put_right_charges_nothing_twice():
+    pool = Pool(grid("north", 2, 1))  # so it is saved only by its end
+    job = pool.submit()
+    pool.run(300)
+    [(name, broker)] = pool.brokers.items()
+    broker.process.kill()
+    pool.wall_errors[name] = -200.0
+    broker.start()
+    pool.run(30)
+    pool.wall_errors[name] = 0.0
+    pool.finish(job)
+    pool.run(3)
+    [usage] = pool.leader.meter.report(Account("ada", True, 1, 0), None, None).users
+    assert 300 < usage.slot_seconds < pool.clock.now

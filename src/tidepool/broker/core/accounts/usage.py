@@ -149,7 +149,7 @@ class Meter:
         elif record and (top := record.trial or record.runner):
             load = self._latest[job] = self._load_of(record, top.host)
         campus = running[1].campus if running else None
-        owed = self._arrears.settle(job, record, campus, self._clock.wall, self._uncharged())
+        owed = self._arrears.settle(job, record, campus, self._clock, self._uncharged())
         if owed and load:
             self._charge_user(month_of(self._clock.wall), load.user, load.campus, [owed, load.cores * owed])
 
