@@ -1,6 +1,7 @@
 """A job whose last changes are slow to send stops at them, and makes drafts while its whole copy is sent."""
 
 import dataclasses
+from math import inf
 
 import pytest
 from msgspec.structs import replace
@@ -195,3 +196,28 @@ def test_a_reboot_in_the_capture_for_a_hold_repeats_nothing():
 
 def test_that_capture_does_not_count_if_the_job_was_signalled_too():
     assert reboot_in_the_capture_for_a_hold(is_signalled=True) > 10
+
+
+def slow_hold_of_a_job_that_saves_itself(safe_every):
+    pool = thin_pool()
+    program = replace(HEAVY, size=4 * MIB, delta_size=4 * MIB, safe_every=safe_every)
+    job = pool.submit(program, checkpoint="exit", checkpoint_every=3600.0)
+    pool.run(10)
+    pool.call(lambda core: core.control.save("ada", job, then_hold=True))
+    pool.run(0.5)
+    asked = north(pool).state.jobs[job].save.asked
+    assert pool.run_until(lambda: asked.stops_since > -inf, 100, step=0.01)
+    return pool, job
+
+
+def test_a_hold_that_is_released_after_its_first_save_stops_nothing():
+    pool, job = slow_hold_of_a_job_that_saves_itself(safe_every=12)
+    pool.call(lambda core: core.control.release("ada", job, ReleaseRequest()))
+    pool.run(60)
+    assert [each.is_executing for each in pool.starts(job)] == [True]
+
+
+def test_a_hold_awaits_a_second_safe_point_no_longer_than_the_work_that_it_would_keep():
+    pool, job = slow_hold_of_a_job_that_saves_itself(safe_every=19)
+    pool.until_state(job, "held", pool.status(job).at_risk_seconds + 1)
+    assert len(pool.starts(job)[0].lines) < 2 * 19

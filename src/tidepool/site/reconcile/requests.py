@@ -9,6 +9,7 @@ from tidepool.model.host_messages import InstanceReport, Phase
 from tidepool.model.line import placements_of
 from tidepool.model.site_messages import SaveAnswer
 from tidepool.model.spec import VM
+from tidepool.policy.freshness import RECENT_SECONDS
 from tidepool.site.copies.save import HOLDERS, Asked
 from tidepool.site.copies.saving import Saving
 from tidepool.site.fleet import Host
@@ -31,6 +32,8 @@ def follow_request(state: CampusState, job: Job) -> None:
     elif save.asked is None or save.asked.version != request.version:
         ran = 0.0 if job.run.started_at is None else min(now - job.run.started_at, job.run.ran_at_most)
         save.follow_request(Asked(request.version, now, job.unsaved_seconds(now), job.record.epoch, ran))
+    elif not job.record.pending_hold:  # a release keeps the request
+        save.asked.stop(-inf)
 
 
 def answers(state: CampusState, saving: Saving, job: Job, host: Host, instance: InstanceReport) -> bool:
@@ -59,6 +62,10 @@ def _awaits_stop(state: CampusState, job: Job, asked: Asked, host: Host, instanc
         if job.record.pending_hold and is_old and is_at_work and host.knows_skips:
             asked.stop(now)
     is_wanted = is_at_work and asked.stops_since >= job.save.saved_at
+    if is_wanted and not (job.spec.snapshots or job.spec.runtime == VM or instance.stays_stopped):
+        # Its next safe point may be far off, and all that it does until then may be in vain too.
+        patience = min(asked.stops_since - job.save.safe_at, RECENT_SECONDS)
+        is_wanted = not state.clock.reached(asked.stops_since + patience)
     return is_wanted and not is_overdue(job, asked, instance.trouble, state)
 
 
