@@ -26,6 +26,22 @@ A fourth has been traced. A second broker was killed seconds after the first had
 On real processes, that happens if the first is not yet `ready`, which took up to 2 s, and not otherwise. The pool then names the killed broker, and served 7 s after it was started, with every job.
 That is [the price of trusting no returning disk](old-disks.md#evidence-and-limits), and the manual says to wait for `ready`.
 
+### After the speed work
+
+Four testers tried aac87729: overload, a record under faults, the clients, and the operator's tools. They found 29 bugs, numbered from 11500 to 11567. None broke P1 to P3.
+Each wave of fixes then went to someone else, and **most of what those found had been caused by the fixes.** The Snakemake plugin's write-back of changed inputs took three repairs before it was deleted. Holds took two.
+
+| What held | Its limits |
+|---|---|
+| A soak of 30 minutes on 13 real hosts, with capped links, 165 faults and 367 jobs. Every answer was right. | It had no edits. Four saves came 67 to 120 s after a server's failure on full links, and one link read 100.4% of its budget. |
+| Controllers held to 9% of a core for 62 s, with 2,873 imitated jobs running and 3,427 queued. No healthy job was interrupted, and saves resumed within 15 s. | New jobs took slots before displaced ones ([11733](bugs/11733-a-busy-new-controller-gives-lost-jobs-slots-away.md)). |
+| 200 real jobs through 90 reboots, 71 stutters of the controller, two erased labs and a cut. All were right. | Hosts rebooted mostly one at a time, and `status` missed its 5 s (11522). |
+| 45 jobs on disks that were filled, failed and rotted. All were right. | Only ext4 |
+| Six random pairs of procedures with a timed backup between, and 46 restores by a fuzzer | The fuzzer led to two bugs. |
+| `drills.upgrade --old 1bfa6f5e`, with its flowing queue: 1,365 jobs and the backlog of 200 were right. | At e37f434e, before the last fixes. It has no parked jobs or datasets. |
+
+**Where the limits lay.** Every stall that was found was one step of the leader whose work was the product of two sizes, each within its stated limit: 11500 to 11504, and 11731 to 11736. Ten requests past a limit were each refused within 0.1 s. Heavy output and thousands of followers were not pushed.
+
 ## The fault simulation
 
 | Commit | Fresh seeds | Failed |

@@ -344,6 +344,36 @@ None of these has run at this size.
 | Moves repeated a save and a transfer | [The two overlap](waiting-is-free.md) | Half the repeated work, in one simulated run |
 | The new leader's early core blocked its loop | [It is built beside the loop](failover-at-scale.md) | Emulated, the worst save took 3.6 s |
 
+## The fifth run, at 5cfc3c84
+
+`eleven-thousand-day` with the fresh seed 160000777: 1,701 agents and 11,300 jobs on 70 VMs with 276 cores. It took 177 core-hours, and a failed start of a larger cluster was charged about 33.
+The biggest campus is as before, but has far fewer slots elsewhere to borrow, and two brokers are behind thin uplinks. So its times cannot be set against the fourth run's.
+
+**All 13,312 answers were right, no node crashed or logged a traceback, and lost time was 12.3%.** The biggest controller was over 70% busy for an eighth of the time, and at most 93%.
+
+| Phase, s | Jobs | 50% | 90% | Last | Waiting for an order, % | Work repeated: median; worst |
+|---|--:|--:|--:|--:|--:|---|
+| Starts, from the run's beginning | 11,312 | 37 | 68 | 120 | 95 | |
+| First saves | 11,300 | 139 | 236 | 320 | 82 | |
+| The class | 1,417 | 64 | 69 | 83 | 93 | None |
+| The cut-off campus's lab | 381 | 9.0 | 15 | 71 | 51 | 133; 273 |
+| 300 hosts lose power | 1,519 | 10 | 19 | 49 | 70 | 156; 529 |
+| 150 are killed | 1,056 | **73** | 103 | **220** | 92 | 37; 734 |
+| Every host reboots | 10,750 | 68 | 97 | 135 | 78 | None |
+| Moves | 942 | | | | | 2.6; **96** |
+
+The class's and the kills' medians are just past the minute for which their hosts were away. Probably they queued for the one lab with free slots, as before, and so waited for their own hosts. That was not traced again.
+
+The history checker held P1 to P4, links, usage and work at risk. [Its account of work](history-checker.md#an-account-of-repeated-steps) judged 646 reclaims and 6,995 reboots, and found a cause for every repeated step. It objected to three things.
+
+| Objection | Real? |
+|---|---|
+| After the leader and the biggest controller lost power, the slowest sampled save took 10.7 s | Yes: [419](bugs/419-five-seconds-missed.md) |
+| Job 140.14 was interrupted | It was stopped for a slow move off shared cores, and stood for 39 s. That is the price of [11209](bugs/11209-a-move-repeats-work.md), and the check wants a move to go on within a second. |
+| Five users were charged for discarded trials | No: none of them had one. [The check misses work between printed lines](doubts-at-full-size.md#charges). |
+
+Five moves repeated far more than the rest: [11970](bugs/11970-moves-after-a-cut-repeat-work.md).
+
 ## Old against new, in simulation
 
 `drills.bench.busy_controller --slowdown 3` now has a busy leader too, and charges for hosts' reports and for the messages between servers. Its leader has no ledger, vault or readers, and so is far idler than a real one.
