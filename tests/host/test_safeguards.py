@@ -2,6 +2,7 @@
 
 import errno
 import os
+import re
 import subprocess
 from pathlib import Path
 
@@ -10,6 +11,8 @@ import pytest
 from tidepool.drivers.sandbox.guards import failed_requests, signal_watch
 from tidepool.host import safeguards
 from tidepool.host.safeguards import IN_MEMORY, NARROW, NO_COUNTS, why_unsafe
+from tidepool.model.views import Role
+from tidepool.node.service import unit_text
 
 
 @pytest.fixture
@@ -28,19 +31,34 @@ def test_so_is_one_on_a_file_system_whose_refusals_cannot_be_seen(with_bpf):
 
 
 @pytest.mark.parametrize(
-    ("user", "error", "pins"),
-    [(0, errno.E2BIG, "/none"), (999, errno.ENOENT, "/proc")],
-    ids=["root", "service"],
+    ("user", "error", "unit", "linux", "why"),
+    [
+        (0, errno.E2BIG, "", "6.12.1-amd64", NO_COUNTS),
+        (0, errno.EPERM, "", "5.15.0", NO_COUNTS),
+        (0, errno.EINVAL, "", "5.4.0", ""),
+        (999, errno.ENOENT, unit_text(Role.HOST), "6.1.0", NO_COUNTS),
+        (999, errno.ENOENT, "", "6.1.0", ""),
+    ],
+    ids=["no room", "root", "old Linux", "service", "older unit"],
 )
-def test_so_is_one_that_was_refused_the_counts_of_failed_requests(with_bpf, monkeypatch, user, error, pins):
+def test_so_is_one_that_was_refused_the_counts_of_failed_requests(
+    with_bpf, monkeypatch, user, error, unit, linux, why
+):
     def refuse():
         raise OSError(error, os.strerror(error))
 
     assert why_unsafe() == ""
     monkeypatch.setattr(failed_requests, "_open", refuse)
-    monkeypatch.setattr(failed_requests, "PINS", Path(pins))
+    for name, value in re.findall(r"^Environment=(\w+)=(.*)", unit, re.MULTILINE):
+        monkeypatch.setenv(name, value)
     monkeypatch.setattr(os, "geteuid", lambda: user)
-    assert why_unsafe() == NO_COUNTS
+    monkeypatch.setattr(os, "uname", lambda: os.uname_result(("Linux", "", linux, "", "x86_64")))
+    assert why_unsafe() == why
+
+
+def test_the_unit_mounts_the_counts_where_the_mount_outlives_its_command():
+    ways = re.findall(r"^Exec\w+=(.*?)u?mount (?:-t .*)?/run/tidepool-disks$", unit_text(Role.HOST), re.M)
+    assert ways == ["-+nsenter --target 1 --mount "] * 2
 
 
 def test_so_is_one_in_memory(with_bpf):

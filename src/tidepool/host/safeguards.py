@@ -15,7 +15,7 @@ NO_BPF = (
 )
 NO_COUNTS = (
     "Linux refused to count its disks' failed reads and writes. "
-    "End other programs that trace block requests, and start its agent again."
+    "Its log says why. End other programs that trace block requests, and start its agent again."
 )
 IN_MEMORY = "Its folder is in memory, so its copies would go with the next boot. Put it on a disk."
 BLOCK_DEVICES = Path("/sys/class/block")

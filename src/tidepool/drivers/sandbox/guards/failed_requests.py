@@ -7,6 +7,7 @@ unit has root pin the counts where its agent can read them. See journal/asking-t
 import errno
 import logging
 import os
+import re
 import threading
 from contextlib import ExitStack, suppress
 from pathlib import Path
@@ -17,6 +18,8 @@ from tidepool.drivers.sandbox.guards.bpf import EQUAL, FIND, PUT, Program, Table
 log = logging.getLogger(__name__)
 
 PINS = Path("/run/tidepool-disks")  # the unit mounts it
+NEEDED = "TIDEPOOL_NEEDS_DISK_COUNTS"  # the unit sets it, which cannot fail as the mount can
+FIRST_LINUX = (5, 15)
 MAX_DISKS = 1024
 # By our programs' names, which must change with what they count. The second is of LVM, LUKS and RAID.
 _EVENTS = {"tidepool_rq_1": "block_rq_complete", "tidepool_bio_1": "block_bio_complete"}
@@ -36,11 +39,12 @@ def counts() -> Table | None:
 
 
 def are_refused() -> bool:
-    """Whether root has asked for this agent's counts, and the kernel has had no room or given none."""
+    """Whether root has asked for this agent's counts, and a kernel that can count has given none."""
     try:
         _open()
-    except OSError as error:
-        return PINS.is_mount() if os.geteuid() else error.errno == errno.E2BIG
+    except OSError:
+        linux = tuple(map(int, re.findall(r"\d+", os.uname().release)[:2]))
+        return linux >= FIRST_LINUX and (not os.geteuid() or NEEDED in os.environ)
     return False
 
 
