@@ -33,20 +33,35 @@ class Alarms:
     def may_be_set(self, pid: int) -> bool:
         """If it hides its calls, a timeout counts as an alarm."""
         if pid not in self._answers or self._answers[pid][0] != process_tree.all_switches(pid):
-            tracer = _tracer(thread := process_tree.living_thread(pid))
-            if tracer:
-                is_unset = not daemons.hides_its_calls(pid) and self._ask_tracer(thread)
-            else:
-                hold = Hold()
-                try:
-                    is_unset = bool(hold.run(lambda: _has_none(hold, thread)))
-                finally:
-                    hold.release()
-            deadline = time.monotonic() + LONGEST_SECONDS
-            while not _is_asleep(thread, tracer) and time.monotonic() < deadline:
-                time.sleep(0.001)
-            self._answers[pid] = process_tree.all_switches(pid), not is_unset
+            self._ask(pid)
+            if self._answers[pid][1]:  # perhaps only because its last alarm rang meanwhile
+                self._ask(pid)
         return self._answers[pid][1]
+
+    def _ask(self, pid: int) -> None:
+        tracer = _tracer(thread := process_tree.living_thread(pid))
+        before = _doings(pid, thread)
+        if tracer:
+            is_unset = not daemons.hides_its_calls(pid) and self._ask_tracer(thread)
+        else:
+            hold = Hold()
+            try:
+                is_unset = bool(hold.run(lambda: _has_none(hold, thread)))
+            finally:
+                hold.release()
+        deadline = time.monotonic() + LONGEST_SECONDS
+        while not _is_asleep(thread, tracer) and time.monotonic() < deadline:
+            time.sleep(0.001)
+        self._answers[pid] = process_tree.all_switches(pid), not is_unset or _doings(pid, thread) != before
+
+
+def _doings(pid: int, thread: int) -> tuple[str, list[int]]:
+    """What the question leaves as it was: the thread's call, and how often its siblings have run."""
+    call = ""
+    with suppress(OSError):
+        call = process_tree.read(f"/proc/{thread}/syscall")
+    siblings = (each for each in process_tree.thread_statuses(pid) if each["Pid"] != str(thread))
+    return call, list(map(process_tree.switches, siblings))
 
 
 def _tracer(thread: int) -> int:
@@ -72,24 +87,30 @@ def _has_none(hold: Hold, thread: int) -> bool:
     before = ptrace.registers(thread) if hold.is_interrupted(thread) else None
     if not before or mending.is_narrow(before) or mending.number_of(before) < 0:
         return False
+    if before[mending.RESULT] not in _INTERRUPTED:  # it has woken, and may be about to set one
+        return False
     is_hidden = daemons.hides_its_calls(thread)
     if is_hidden and not _was_in_an_endless_wait(before):
         return False
     if before[mending.RESULT] == mending.RESTART_FROM_BLOCK:  # after which /proc would not show the call
         before[mending.RESULT] = mending.RESTART_UNLESS_HANDLED
     is_unset = answers_none(thread, mending.calling(before, _GETITIMER), before)
-    return is_unset and (not is_hidden or _is_left_alone(thread))
+    return is_unset and (not is_hidden or _is_alone(thread))
 
 
 def _was_in_an_endless_wait(registers: list[int]) -> bool:
     call = [str(mending.number_of(registers)), *(f"{registers[at] % 2**64:x}" for at in mending.ARGUMENTS)]
-    return registers[mending.RESULT] in _INTERRUPTED and daemons.has_no_timeout(call)
+    return daemons.has_no_timeout(call)
 
 
-def _is_left_alone(thread: int) -> bool:
-    """It has no sibling, and no signal on its way, such as that of an alarm that has just rung."""
+def _is_alone(thread: int) -> bool:
+    return process_tree.read_fields(f"/proc/{thread}/status").get("Threads") == "1"
+
+
+def _has_a_signal_coming(thread: int) -> bool:
+    """Such as that of an alarm that has just rung. A blocked one counts, as `sigwait` takes those."""
     status = process_tree.read_fields(f"/proc/{thread}/status")
-    return status.get("Threads") == "1" and not (int(status["SigPnd"], 16) or int(status["ShdPnd"], 16))
+    return any(int(status.get(name, "0"), 16) for name in ("SigPnd", "ShdPnd"))
 
 
 def answers_none(thread: int, at_a_call: list[int], afterwards: list[int]) -> bool:
@@ -107,7 +128,8 @@ def answers_none(thread: int, at_a_call: list[int], afterwards: list[int]) -> bo
         if not (_goes_to_a_calls_edge(thread) and _goes_to_a_calls_edge(thread)):
             return False
         has_worked = (after := ptrace.registers(thread)) is not None and after[mending.RESULT] == 0
-        return has_worked and calls.memory(thread, answer, _ANSWER_BYTES) == bytes(_ANSWER_BYTES)
+        is_zero = has_worked and calls.memory(thread, answer, _ANSWER_BYTES) == bytes(_ANSWER_BYTES)
+        return is_zero and not _has_a_signal_coming(thread)
     except OSError:
         return False
     finally:
