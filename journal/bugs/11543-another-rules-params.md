@@ -10,4 +10,4 @@ State: fixed.
 
 **Fix.** A rule that names another also gets that one's `params`, inputs, outputs and logs as they are at home.
 
-**Test.** `test_a_changed_input_comes_home_and_values_that_are_named_indirectly_are_homes`.
+**Test.** `test_an_input_may_be_rewritten_alike_and_values_that_are_named_indirectly_are_homes`.

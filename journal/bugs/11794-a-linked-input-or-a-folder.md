@@ -6,12 +6,12 @@ State: fixed.
 
 **Seen.** `sed -i` on an input that was a link, and `gzip d/a` in an input folder, left no trace at home.
 
-**Cause.** The fix of [11546](11546-a-changed-input-stays-in-the-job.md) knew inputs only by their real paths, and took only files that were there both before and after.
+**Cause.** The first fix of [11546](11546-a-changed-input-stays-in-the-job.md) knew inputs only by their real paths, and took only files that were there both before and after.
 
-**Fix.** A link's own path counts too. Files and links that a job adds to an input folder come home, except Python's caches. What it deletes there is deleted at home, if that is still as it was sent.
+**Fix.** A link's own path counts too, as do what it leads to and files that are added to an input folder or removed from it. The rule fails and names them.
 
-**Not chosen.** Deleting a whole input at home because the job deleted its copy.
+**Failed attempt.** Making the same changes at home, which [destroyed files](11930-a-moved-file-is-destroyed.md).
 
-**Cost.** Such files take the job's disk twice. A new empty folder does not come home.
+**Cost.** See [11546](11546-a-changed-input-stays-in-the-job.md).
 
-**Test.** `test_changes_to_a_linked_input_and_in_a_folder_come_home`.
+**Test.** `test_a_rule_that_changes_an_input_fails_and_harms_nothing`.

@@ -10,7 +10,6 @@ import json
 import os
 import pickle
 import re
-import shutil
 import sys
 import threading
 import zlib
@@ -28,7 +27,7 @@ from urllib.parse import quote, unquote
 OWN = "/run/snakemake-job"
 PROGRAM, PLAN, CHANGES = f"{OWN}/in_job.py", f"{OWN}/plan", f"{OWN}/changes"
 LOOKS, COMPLAINT = f"{OWN}/looks.py", f"{OWN}/complaint"
-RULE_SOFTWARE, CHANGED_INPUTS = f"{OWN}/rule_software.py", f"{OWN}/changed"
+RULE_SOFTWARE = f"{OWN}/rule_software.py"
 SNAKEFILE = ""  # among the names of modules
 _CANNOT_BE_SENT = (
     "In its job, the Snakefile makes {!r:.200} otherwise, and that cannot be sent. "
@@ -51,7 +50,7 @@ class Change(NamedTuple):
 
     is_in_place: bool = False
     is_only_mode: bool = False
-    is_removed: bool = False  # from a folder that is an input
+    content: str | None = None  # only for an input, or what is in one
 
 
 def survey(top: str, wires: Container[str] = ()) -> dict[str, Seen]:
@@ -375,25 +374,22 @@ def _changes(before: dict[str, Seen], after: dict[str, Seen], mark: int) -> dict
     return found
 
 
-def _keep_inputs(found: dict[str, Change], before: Container[str], plan: dict[str, Any]) -> None:
-    """Among the results. At home, later rules would read them as this one has left them."""
-    inputs, coming = set(plan["inputs"]), set(plan["made"])
-    for path, how in list(found.items()):
-        above = list(map(str, PurePath(path).parents))
-        folder = next((each for each in above if each in inputs), None)
-        is_aside = (
-            how.is_only_mode or "__pycache__" in path.split("/") or not coming.isdisjoint([path, *above])
-        )
-        if is_aside or not (folder or path in inputs):
-            continue
-        try:
-            mode = os.lstat(path).st_mode
-        except (FileNotFoundError, NotADirectoryError):
-            found[path] = Change(is_removed=path in before and os.path.isdir(folder or ""))
-            continue
-        if S_ISREG(mode) or (S_ISLNK(mode) and folder):
-            os.makedirs(os.path.dirname(CHANGED_INPUTS + path), exist_ok=True)
-            shutil.copy2(path, CHANGED_INPUTS + path, follow_symlinks=False)
+def _note_inputs(found: dict[str, Change], plan: dict[str, Any]) -> None:
+    """The submitter compares them with its own, so a rule that only reads pays for no checksum."""
+    inputs, made = set(plan["inputs"]), set(plan["made"])
+    for path, how in found.items():
+        places = {path, *map(str, PurePath(path).parents)}
+        is_a_tools = not {"__pycache__", ".snakemake_timestamp"}.isdisjoint(path.split("/"))
+        is_in_an_input = any(map(os.path.lexists, places & inputs))  # one may be used up whole, as by `mv`
+        if is_in_an_input and not (how.is_only_mode or is_a_tools or places & made):
+            found[path] = how._replace(content=content_of(path))
+
+
+def content_of(path: str) -> str:
+    """Empty for a folder, or for nothing."""
+    if os.path.isfile(path):
+        return f"file {_sum(path).hex()}"
+    return f"link {os.readlink(path)}" if os.path.islink(path) else ""
 
 
 def _sums(tops: list[str], mark: int) -> dict[str, bytes]:
@@ -486,7 +482,6 @@ def main() -> None:
     exec(plan["sent_files"], scope := dict[str, Any]())
     if is_first := not (changes := Path(CHANGES)).exists():  # or it is for one rule of a group
         changes.write_text("{}")
-        os.mkdir(CHANGED_INPUTS)
         for path, text in plan["code"].items():
             if (file := Path(path)).read_bytes() != text:  # it has been edited since Snakemake read it
                 file.chmod(file.stat().st_mode | S_IWUSR)
@@ -511,7 +506,7 @@ def main() -> None:
         for path, old in sums.items():
             if path in after and found.get(path, Change(True, True)).is_only_mode and _sum(path) != old:
                 found[path] = Change(is_in_place=True)
-        _keep_inputs(found, before, plan)
+        _note_inputs(found, plan)
         changes.write_text(json.dumps(found))
         if (complaint := Path(COMPLAINT)).exists():
             sys.exit(complaint.read_text())
