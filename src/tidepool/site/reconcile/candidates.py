@@ -306,7 +306,7 @@ class Candidates:
         state, record, runner = self._state, job.record, self._state.runner_of(job)
         barred = [runner] if runner and job.instance_on(runner) else []
         is_move = runner is not None and runner.in_touch and bool(barred)
-        barred += state.named(job.run.reserved)
+        barred += [*state.named(job.run.reserved), *self._with_instances(job)]
         if record.faults and state.health.bars_faults(job):
             barred += state.named(record.faults)
         only = None if is_move else state.health.last_resorts(job)
@@ -323,6 +323,12 @@ class Candidates:
         if may_share and self._is_displaced(job):
             return self._shared.instead_of(slot, job, holders, is_barred) or slot
         return slot
+
+    def _with_instances(self, job: Job) -> list[Host]:
+        """Of its line. Even one that has ended stays until its epoch is closed, and a host has only one."""
+        hosts = self._state.fleet.hosts
+        line = ((each, hosts[each.host]) for each in placements_of(job.recorded))
+        return [host for placement, host in line if job.instance_of(placement, host)]
 
     def _is_displaced(self, job: Job) -> bool:
         """As against one that is retried or was released, or moves from cores of its own."""
