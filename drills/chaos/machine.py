@@ -12,6 +12,8 @@ from drills.chaos.servers import Servers
 from tidepool.host.core import events
 from tidepool.model.job import Cause, Outcome
 
+STOP_SECONDS = 20.0  # in which a stopping agent must have captured its jobs
+
 
 class Machine(Hardware):
     def __init__(self, world: Servers, desktop: Desktop, node: str) -> None:
@@ -24,7 +26,9 @@ class Machine(Hardware):
     def start(self) -> None:
         self._world.network.unpowered.discard(self.node)
         if self.agent and self.agent is self._stopping:  # a restart cuts the stop short
-            self._world.oracle.work.destroyed(self)
+            is_erased = self.desktop.lab in self._world.layout.erased  # so it may wait for others
+            if is_erased or self._world.clock.now < self.leaves_since + STOP_SECONDS:
+                self._world.oracle.work.destroyed(self)
             self._end(self.agent)
         if self.agent is None and not self._is_scrapped:
             self.silent_until = min(self.silent_until, self._world.clock.now)

@@ -16,7 +16,7 @@ from drills.chaos.run import Run
 from drills.chaos.stage import Stage
 from tidepool.model.ids import JobId
 from tidepool.model.job import Cause, Checkpoint, JobRecord, JobState
-from tidepool.model.reasons import Reason
+from tidepool.model.reasons import NO_HOLDERS, Reason
 
 PROMISE = "rule 17"
 NOTICE_SECONDS = 10.0  # for the pool to learn that a fault is over
@@ -84,7 +84,8 @@ class WorkAccount:
         """A user's hold and a job's failure both go back to what was saved, and the manual says so."""
         is_held = new.state is JobState.HELD and new.reason_code == Reason.HELD_BY_OWNER
         is_tried_elsewhere = len(new.faults) > len(old.faults) and new.reason_code == Cause.EXITED
-        if (is_held and old.state is not JobState.HELD) or new.failures > old.failures or is_tried_elsewhere:
+        is_unsavable = is_tried_elsewhere and old.reason_code in NO_HOLDERS  # see bug 11857
+        if (is_held and old.state is not JobState.HELD) or new.failures > old.failures or is_unsavable:
             self._discards.pop(new.id, None)
             for work in self._existing(new.id):
                 self._settled.add((work.run, len(work.lines)))

@@ -1,6 +1,7 @@
 """Work that the pool itself throws away is seen (rules 17 to 19), and no other is blamed on it."""
 
 from dataclasses import replace as changed
+from math import inf
 
 import pytest
 from msgspec.structs import replace
@@ -10,11 +11,15 @@ from drills.chaos.trial import run_seed
 from drills.chaos.verdict import Broken
 from tests.chaos.scripted import Pool
 from tests.site.test_site_drafts import THIN
+from tests.site.test_site_reboots import new_pool, with_an_old_save
 from tests.site.test_site_trials import drafted_job
 from tidepool.broker.core.reports import Reports
 from tidepool.host.core import HostCore
 from tidepool.host.core.events import Going
+from tidepool.host.core.instance import Instance
+from tidepool.model.job import Cause, Outcome
 from tidepool.site.fleet import Host
+from tidepool.site.reconcile.rescue import Rescue
 
 
 def strict_pool(**tuning):
@@ -44,6 +49,39 @@ def its_host_reboots(take_out):
     pool.finish(job)
 
 
+def its_agent_is_restarted(take_out):
+    pool = strict_pool(least_draft_gain=inf)
+    job = pool.saved_job(checkpoint_every=3600.0)
+    pool.run(300)
+    take_out()
+    (runner := pool.runner(job)).stop_agent()
+    pool.run(21)
+    runner.start()
+    pool.until(lambda: len(pool.starts(job)) > 1, 400)
+
+
+def it_fails_and_is_tried_elsewhere(take_out):
+    pool = new_pool()
+    pool.oracle.work.is_binding = True
+    job = with_an_old_save(pool)
+    take_out()
+    (runner := pool.runner(job)).has_been_broken = True
+    runner.agent.process.run(runner.agent.workers[pool.starts(job)[0].ticket]._exit, Outcome(Cause.EXITED, 1))
+    pool.until(lambda: len(pool.starts(job)) > 1, 400)
+
+
+def a_stop_hangs(patch):
+    keep_saving = Instance._keep_saving
+    patch(Instance, "_keep_saving", lambda self, now: self.last_save or keep_saving(self, now))
+    patch(Instance, "_follow_stop", lambda *_: None)
+    patch(HostCore, "may_leave", lambda *_, **__: False)
+
+
+def nothing_is_rescued(patch):
+    patch(Rescue, "keeps_work", lambda *_, **__: False)
+    patch(Rescue, "saves_first", lambda *_: False)
+
+
 def drafts_are_passed_over(patch):
     patch(Host, "can_send", Host.has_copy)
 
@@ -57,6 +95,8 @@ def a_host_leaves_at_once(patch):
     [
         (its_host_loses_power, drafts_are_passed_over),
         (its_host_reboots, a_host_leaves_at_once),
+        (its_agent_is_restarted, a_stop_hangs),
+        (it_fails_and_is_tried_elsewhere, nothing_is_rescued),
     ],
 )
 def test_the_account_objects_when_a_rule_is_taken_out(monkeypatch, story, mutant):
