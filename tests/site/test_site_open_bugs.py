@@ -13,13 +13,13 @@ from tests.chaos.scripted import LONG, Pool
 from tests.site.test_site_drains import drain
 from tests.site.test_site_health import endings as endings
 from tests.site.test_site_platforms import OTHER, labs, saved_in
-from tests.site.test_site_reboots import reboot, repeated
-from tests.site.test_site_slow_moves import crossing
+from tests.site.test_site_reboots import HEAVY, reboot, repeated
+from tests.site.test_site_slow_moves import crossing, thin_pool
 from tidepool.host.core.events import Lending
 from tidepool.model.fleet import CampusPlan
 from tidepool.model.host_messages import TransferFault
 from tidepool.model.job import Cause, Outcome
-from tidepool.model.views import Member, Role, SubmitRequest, UserRequest
+from tidepool.model.views import Member, ReleaseRequest, Role, SubmitRequest, UserRequest
 
 
 def open_bug(reason):
@@ -170,6 +170,19 @@ def test_a_reboot_repeats_nothing_while_the_third_lab_is_drained():
     reboot(pool, pool.runner(job), 100.0)
     pool.until(lambda: len(pool.starts(job)) == 2, 300)
     assert pool.starts(job)[1].began_with == pool.starts(job)[0].lines
+
+
+@open_bug("bug 11911: a host makes no candidate beside a stopped instance")
+def test_a_released_job_goes_on_where_it_was_stopped_if_no_other_host_is_up():
+    job = (pool := thin_pool()).saved_job(HEAVY, 600, checkpoint_every=None)
+    [first] = pool.starts(job)
+    pool.call(lambda core: core.control.save("ada", job, then_hold=True))
+    pool.run_until(lambda: not first.is_executing, 600, step=0.05)
+    pool.call(lambda core: core.control.release("ada", job, ReleaseRequest()))
+    for machine in pool.machines.values():
+        if machine is not first.machine:
+            machine.power_off()
+    pool.until(lambda: pool.starts(job)[-1].is_executing, 900)
 
 
 @open_bug("bug 11858: a host that gave no time of return is awaited only as a silent one is")
