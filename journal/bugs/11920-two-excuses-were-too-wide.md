@@ -11,4 +11,6 @@ State: fixed. It was a fault of [the checks](../accounting-for-work.md), and in 
 
 **Left.** A failure that counts against `retries` still excuses every draft. The check of loans accepts one that a later loan of the same version has replaced. After a broker's restart, the least charge for a cut is too low to show that nothing was made up.
 
+Two seeds fail with the wide excuses as with the narrow, and are not traced: `python -m drills.chaos --lost-work --reboots --seeds 161001123`, which repeats 39 s, and `161001132`, which repeats 8 s.
+
 **Test.** Both mutants are in `tests/chaos/test_lost_work.py`.
