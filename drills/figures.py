@@ -33,7 +33,7 @@ class Stall(Struct, frozen=True):
     fault: str
     submission: float | None
     save: float | None
-    had_jobs: bool = True  # on the campuses that it hit, then or later
+    had_jobs: bool = True  # on the campuses that it hit or not yet placed, then or later
 
 
 class Restart(Struct, frozen=True):
@@ -236,7 +236,8 @@ def _stalls(begin: record.Begin, events: list[Event]) -> list[Stall]:
         save = min((delay for delay in saves if delay > _IN_FLIGHT_SECONDS), default=None)
         before = {each.job: each.view for each in statuses if each.at < fault.at}.values()
         later = (each.view for each in statuses if each.at >= fault.at)
-        had_jobs = any(view["campus"] in campuses and not view["ended_at"] for view in (*before, *later))
+        unfinished = (view for view in (*before, *later) if not view["ended_at"])
+        had_jobs = any(not view["campus"] or view["campus"] in campuses for view in unfinished)
         name = f"{_name(fault)} at {fault.at - begin.at:.0f} s"
         stalls.append(Stall(name, min(probes, default=None), save, had_jobs))
     return stalls

@@ -73,7 +73,15 @@ def test_link_use_is_the_busiest_ten_seconds_of_the_busier_way():
 
 @pytest.mark.parametrize(
     ("campus", "ended_at", "at", "had_jobs"),
-    [("c", None, 5, True), ("c", None, 25, True), ("c", 4, 5, False), ("other", None, 5, False)],
+    [
+        ("c", None, 5, True),
+        ("c", None, 25, True),
+        ("c", 4, 5, False),
+        ("other", None, 5, False),
+        ("", None, 5, True),
+        ("", None, 25, True),
+        ("", 4, 5, False),
+    ],
 )
 def test_a_controller_with_no_job_is_told_from_one_whose_jobs_never_save(campus, ended_at, at, had_jobs):
     site = record.NodeEntry("site", "site", "c", "", 0, "", "")
