@@ -8,6 +8,6 @@ State: fixed.
 
 **Fix** (`_end_sharing` in `core/accounts/sign_ins.py`). Whenever groups are settled, a dataset is unshared if its owner is of another campus, is not in the group, and is no administrator. It goes by the datasets and not by who is put out, as she may have left before, or her dataset may come with a later merge.
 
-**Cost.** A guest who has left a group loses her sharing with it at the next merge or `providers add`.
+**Cost.** A guest who has left a group loses her sharing with it at the next merge, or `providers add` for her campus or that group.
 
 **Test.** `test_an_outsiders_datasets_leave_the_group_with_her` in `tests/server/test_late_folders.py`.

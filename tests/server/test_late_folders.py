@@ -12,7 +12,7 @@ from tests.server import test_restore
 from tests.server.test_repeated_restores import FILES, change, dataset, keep_ledger, restore
 from tests.server.test_restore import back_up
 from tidepool.broker.backup.restore import restore_backup
-from tidepool.broker.core.schema import LedgerRows, Table
+from tidepool.broker.core.schema import LedgerRows, Subject, Table
 from tidepool.broker.ledger.spare import sound_records
 from tidepool.broker.replication.storage import Storage
 from tidepool.broker.vault.disk import Disk
@@ -153,3 +153,43 @@ def test_of_two_late_folders_the_later_word_stands(broker, tmp_path, turn_up):
     assert (ada.shares, eve.shares, eve.group, pool.core.groups.shares("Lab")) == (3, 3, "", 3)
     assert (pool.record(job).state, pool.record(job).time_limit) == ("queued", 900)
     assert not listed(pool, "bob")
+
+
+@pytest.mark.parametrize("turn_up", [["AB"], ["BA"], ["A", "B"], ["B", "A"]])
+def test_a_removal_unshares_the_versions_of_every_late_folder(broker, tmp_path, turn_up):
+    pool = colleagues()
+    backup = backup_with_dataset(pool, broker, tmp_path, group="Lab")
+    for name, files, following in (("A", SECOND, "B"), ("B", THIRD, "pool")):
+        pool.wait(5)
+        put(pool, "ada", "d", files, group="Lab")
+        keep_ledger(pool, tmp_path / name)
+        restore(pool, backup, path := tmp_path / following, is_served=True)
+    pool.wait(5)
+    pool.core.datasets.remove("ada", "d")
+    pool.flush()
+    for step, names in enumerate(turn_up):
+        olds = [keep_ledger(pool, path), *(tmp_path / each for each in names)]
+        restore(pool, backup, path := tmp_path / f"pool{step}", *olds, is_served=True)
+    assert {each.bundle.digest for each in listed(pool, "ada")} == {SECOND.digest, THIRD.digest}
+    assert not listed(pool, "bob")
+
+
+@pytest.mark.parametrize("signs_in_first", [True, False])
+def test_a_providers_removal_on_one_side_forgets_no_sign_in_on_the_other(broker, tmp_path, signs_in_first):
+    pool = Pool()
+    pool.core.sign_ins.add(Provider("south.edu", "https://south", "pool"))
+    pool.core.accounts.set_user(UserRequest(EVE, group="Physics"))
+    pool.flush()
+    backup = back_up(pool, broker, tmp_path / "backup")
+    for name, signs_in in (("late", signs_in_first), ("first", not signs_in_first)):
+        if signs_in:
+            sign_in(pool, EVE, groups=["Physics"])
+        else:
+            pool.core.accounts.set_user(UserRequest(EVE, group="Optics"))
+            pool.core.sign_ins.remove("south.edu")
+        pool.wait(5)
+        keep_ledger(pool, tmp_path / name)
+        if name == "late":
+            restore(pool, backup, tmp_path / "first", is_served=True)
+    restore(pool, backup, tmp_path / "second", tmp_path / "first", tmp_path / "late")
+    assert LedgerRows(pool.ledger.items()).row(Table.SUBJECT, EVE, Subject).subject

@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from tidepool.broker.core.accounts.audit import Stored, entries_lacking
 from tidepool.broker.core.accounts.storage import UPLOAD_COUNTER
 from tidepool.broker.core.accounts.users import fields_changed
-from tidepool.broker.core.schema import ONLY, Account, Dataset, Inputs, LedgerRows, Table
+from tidepool.broker.core.schema import BLANK_SUBJECT, ONLY, Account, Dataset, Inputs, LedgerRows, Table
 from tidepool.broker.ledger.interface import Record
 from tidepool.broker.replication.lineage import has, last_write
 from tidepool.model.access import Act, id_of
@@ -65,7 +65,8 @@ def settings_to_take(
     for user in (key.partition("/")[2] for key in list(writes) if key.startswith(Table.USER.key(""))):
         row, account = writes[Table.USER.key(user)], their_rows.row(Table.USER, user, Account)
         has_their_group = row and account and decode(row, type=Account).group == account.group
-        if has_their_group and (subject := their_rows.raw(Table.SUBJECT).get(user)):  # it says who chose that
+        subject = their_rows.raw(Table.SUBJECT).get(user)  # it says who chose that
+        if has_their_group and subject not in (None, BLANK_SUBJECT):
             writes[Table.SUBJECT.key(user)] = subject
     for row in (here[key] for key in list(writes) if key.startswith(Table.DATASET.key(""))):
         former = decode(row, type=Dataset).former_key

@@ -218,6 +218,11 @@ class Subject(Struct, frozen=True):
     was_put_out: bool = False  # of a group, so that `group` holds even if she has not signed in since 0.6.0
 
 
+BLANK_SUBJECT = msgspec.msgpack.encode(
+    Subject()
+)  # says only that she has had a provider, so a merge prefers any other
+
+
 class LastChange(Struct, frozen=True, array_like=True, gc=False):
     """Of one caller. See `callers`."""
 

@@ -1,7 +1,7 @@
 """The providers that may vouch for users, and what a verified sign-in gives."""
 
 import re
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 
 from msgspec import UNSET
 from msgspec.structs import replace
@@ -89,19 +89,24 @@ class SignIns:
         provider = replace(provider, domain=domain, groups=tuple(map(self._groups.named, provider.groups)))
         provider = replace(provider, trusts_email=provider.trusts_email or UNSET)  # which 0.6.0 can read
         check_range("the number of providers", len({*self._providers, domain}), 1, MAX_PROVIDERS)
-        if self._providers.get(domain) != provider:
+        if (old := self._providers.get(domain)) != provider:
             self._settle_homes()  # which an earlier release, a merge or a crash may have left unsettled
             self._outbox.boundary()
             self._providers[domain] = provider
             self._outbox.put(Table.PROVIDER.key(domain), provider)
             self._audit.record(Act.PROVIDER_ADD, domain, provider.issuer)
             self._settle_homes()
-            self._end_sharing(set(self._namers()))
+            own = {each.casefold() for each in (*provider.groups, *(old.groups if old else ()))}
+            self._end_sharing(set(self._namers()), lambda campus, group: campus == domain or group in own)
         return self.view
 
     def remove(self, domain: str) -> Providers:
         domain = self.provider(domain).domain
         self._settle_homes()
+        for account in self._accounts.in_groups({each.name.casefold() for each in self._groups.views()}):
+            if account.name not in self._subjects and self._domain_of(account.name) == domain:
+                self._outbox.boundary()
+                self._store(account.name, Subject())  # she may have signed in under 0.6.0, which kept none
         self._outbox.boundary()
         del self._providers[domain]
         self._outbox.delete(Table.PROVIDER.key(domain))
@@ -153,6 +158,12 @@ class SignIns:
     def _domain_of(self, name: UserName) -> str | None:
         return domain_of(name, self._providers)
 
+    def _campus_of(self, name: UserName, group: str) -> str | None:
+        """The domain of her provider, even if that has been removed."""
+        if (domain := self._domain_of(name)) or name not in self._subjects:
+            return domain
+        return domain_of(name, self._homes.get(group, ())) or name.partition("@")[2]
+
     def _checked_subject(self, name: UserName, provider: Provider, claims: Claims) -> Subject:
         """An account belongs to the first who signs in to it, until its domain is given another provider."""
         known = self._subjects.get(name, Subject())
@@ -199,7 +210,7 @@ class SignIns:
         others = folded.intersection(self._namers())
         others |= {each for each in folded if self._homes.get(each, set()) - {provider.domain}}
         for account in self._accounts.in_groups(folded.difference(others, self._homes)):
-            if self._domain_of(account.name) not in (None, provider.domain):
+            if self._campus_of(account.name, account.group.casefold()) not in (None, provider.domain):
                 others.add(account.group.casefold())
         return others
 
@@ -224,12 +235,13 @@ class SignIns:
         for domain in sorted(domains - before):
             self._outbox.put(Table.GROUP_HOME.key(f"{domain}/{group}"), True)
 
-    def _end_sharing(self, groups: set[str]) -> None:
+    def _end_sharing(self, groups: set[str], concerns: Callable[[str, str], bool] = lambda *_: True) -> None:
         """Outsiders leave those, and so do their datasets, which were meant for a group of the same name."""
         namers = self._namers()
 
         def is_outsider(user: UserName, group: GroupName) -> bool:
-            if (folded := group.casefold()) not in groups or not (domain := self._domain_of(user)):
+            domain = self._campus_of(user, folded := group.casefold())
+            if folded not in groups or not domain or not concerns(domain, folded):
                 return False
             return domain not in namers[folded] if folded in namers else bool(self._homes[folded] - {domain})
 

@@ -41,7 +41,7 @@ def merged_datasets(
             yield {old.key: encode(here[old.key])} | claim(UPLOAD_COUNTER, former.number)
     tightenings = _tightenings_in(ours)
     removals = (each for each in entries_lacking(theirs, ours) if each.action == Act.DATA_REMOVE)
-    removed = {f"{each.user}/{each.subject}" for each in removals}
+    removed = {f"{each.user}/{each.subject}": each.at for each in sorted(removals, key=lambda each: each.at)}
     for _, new in theirs.rows(Table.DATASET, Dataset):
         if not is_new(UPLOAD_COUNTER, new.number):
             continue
@@ -49,7 +49,7 @@ def merged_datasets(
         words = list(filter(new.precedes, tightenings[new.owner]))
         if old and not knew(old) and old.at >= new.at:
             words.append(old)
-        elif not old and new.full_name in removed:
+        if new.full_name in removed and (not old or removed[new.full_name] >= new.at):
             words.append(replace(new, group="", campuses=()))
         new = reduce(Dataset.tightened, words, new)
         if sharers.get((new.group, new.name), new.owner) != new.owner:

@@ -26,6 +26,7 @@ from tidepool.broker.core.outbox import CUT_AT_BYTES, CUT_AT_WRITES, REVOCATION_
 from tidepool.broker.core.recovery import twins
 from tidepool.broker.core.recovery.merged_datasets import merged_datasets
 from tidepool.broker.core.schema import (
+    BLANK_SUBJECT,
     LEAST_SKIP,
     Account,
     Dataset,
@@ -121,7 +122,7 @@ class _Merger:
             yield {key: _encode(True)}
         for table in (Table.SUBJECT, Table.GROUP_HOME):  # or the first to sign in would get what comes back
             for name, row in self._theirs.raw(table).items():
-                if name not in self._ours.raw(table):
+                if self._ours.raw(table).get(name) in (None, BLANK_SUBJECT):
                     yield {table.key(name): row}
         for key, page in pages_to_add(self._ours, self._theirs).items():
             yield {key: page}
