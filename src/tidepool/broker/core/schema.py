@@ -218,9 +218,8 @@ class Subject(Struct, frozen=True):
     was_put_out: bool = False  # of a group, so that `group` holds even if she has not signed in since 0.6.0
 
 
-BLANK_SUBJECT = msgspec.msgpack.encode(
-    Subject()
-)  # says only that she has had a provider, so a merge prefers any other
+# It says only that she has had a provider, so a merge prefers any other.
+BLANK_SUBJECT = msgspec.msgpack.encode(Subject())
 
 
 class LastChange(Struct, frozen=True, array_like=True, gc=False):
