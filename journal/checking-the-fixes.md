@@ -29,7 +29,7 @@ That is [the price of trusting no returning disk](old-disks.md#evidence-and-limi
 ### After the speed work
 
 Four testers tried aac87729: overload, a record under faults, the clients, and the operator's tools. They found 29 bugs, numbered from 11500 to 11567. None broke P1 to P3.
-Each wave of fixes then went to someone else, and **most of what those found had been caused by the fixes.** The Snakemake plugin's write-back of changed inputs took three repairs before it was deleted. Holds took two.
+Each wave of fixes then went to someone else, and **most of what those found had been caused by the fixes.** The Snakemake plugin's write-back of changed inputs was repaired once, then destroyed files at home, and was deleted. The change to holds was repaired twice.
 
 | What held | Its limits |
 |---|---|

@@ -346,7 +346,7 @@ None of these has run at this size.
 
 ## The fifth run, at 5cfc3c84
 
-`eleven-thousand-day` with the fresh seed 160000777: 1,701 agents and 11,300 jobs on 70 VMs with 276 cores. It took 177 core-hours, and a failed start of a larger cluster was charged about 33.
+`eleven-thousand-day` with the fresh seed 160000777: 1,701 agents and 11,300 jobs on 70 VMs with 276 cores. It took 183 core-hours, and a failed start of a larger cluster was charged about 33.
 The biggest campus is as before, but has far fewer slots elsewhere to borrow, and two brokers are behind thin uplinks. So its times cannot be set against the fourth run's.
 
 **All 13,312 answers were right, no node crashed or logged a traceback, and lost time was 12.3%.** The biggest controller was over 70% busy for an eighth of the time, and at most 93%.
