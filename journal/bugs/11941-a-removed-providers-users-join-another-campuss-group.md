@@ -1,6 +1,6 @@
 # 11941: a removed provider's users stayed in a group that was then named for another campus
 
-State: fixed. It was a hole in the fix of [11771](11771-a-merge-gives-an-ousted-users-dataset-to-another-campus.md), and 0.6.0 has it too.
+State: fixed, but for the two cases below. It was a hole in the fix of [11771](11771-a-merge-gives-an-ousted-users-dataset-to-another-campus.md), and 0.6.0 has it too.
 
 **Found by** independent testing of sign-ins. South's provider was removed, and Physics was named for north. Each campus's user then read the other's dataset.
 
@@ -10,6 +10,6 @@ State: fixed. It was a hole in the fix of [11771](11771-a-merge-gives-an-ousted-
 
 **Cost.** Those rows. If two providers named a group and one is removed, its users leave the group at the next merge, or when the other is changed.
 
-**Not covered, from reading.** A provider that was removed under 0.6.0 left no row, so the changelog says to check its groups. The users of a removed provider for `cs.north.edu` count as those of `north.edu`, if that has one, as it may vouch for them.
+**Not covered.** A provider that was removed under 0.6.0 left no row, so the changelog says to check its groups, and an expected failure shows it. By reading, the users of a removed provider for `cs.north.edu` count as those of `north.edu`, if that has one, as it may vouch for them.
 
 **Test.** `test_naming_a_group_takes_out_the_users_of_a_removed_provider` in `tests/broker_core/test_core_groups_of_providers.py`.

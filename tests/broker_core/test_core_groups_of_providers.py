@@ -47,3 +47,15 @@ def test_an_unrelated_provider_leaves_a_former_guests_dataset_shared():
     pool.core.accounts.set_user(UserRequest(EVE, group="Chem"))
     add(pool, "west")
     assert [each.name for each in listed(pool, ADA)] == ["d"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="11941: 0.6.0 noted no sign-in")
+def test_and_those_of_one_that_was_removed_under_0_6_0():
+    add(pool := Pool(), "south")
+    sign_in(pool, EVE, groups=["Physics"])
+    pool.core.sign_ins.remove("south.edu")
+    pool.flush()
+    del pool.ledger[Table.SUBJECT.key(EVE)]
+    pool.restart()
+    add(pool, "north", "Physics")
+    assert not pool.core.accounts.get(EVE).group
