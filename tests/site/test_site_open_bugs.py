@@ -206,3 +206,18 @@ def test_a_host_that_shut_down_with_the_only_copy_of_much_work_is_awaited_for_th
 def test_a_job_is_saved_while_its_copy_takes_minutes_to_cross_an_uplink():
     pool, job, _ = crossing(size=300 * MIB)
     pool.until_saved(job, 70)
+
+
+@open_bug("bug 11921: a hold awaits a second capture only from a job that runs")
+def test_a_reboot_during_a_holds_first_save_repeats_nothing():
+    pool = thin_pool()
+    job = pool.submit(replace(HEAVY, size=4 * MIB, delta_size=4 * MIB), checkpoint_every=3600.0)
+    pool.run(10)
+    pool.call(lambda core: core.control.save("ada", job, then_hold=True))
+    pool.run(2)
+    reboot(pool, pool.runner(job), 5.0)
+    pool.run(120)
+    pool.call(lambda core: core.control.release("ada", job, ReleaseRequest()))
+    pool.run(120)
+    first, second = pool.starts(job)
+    assert second.began_with == first.lines
