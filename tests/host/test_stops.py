@@ -25,6 +25,7 @@ from tidepool.model.job import (
     Stream,
     Trial,
 )
+from tidepool.model.job_paths import LONGEST_STRAGGLER_SECONDS
 from tidepool.model.spec import GIB, VM, JobSpec, Resources
 
 MIB = 1 << 20
@@ -328,3 +329,18 @@ def test_a_capture_that_cannot_be_taken_again_is_not_put_off_for_a_reboot():
     assert (host.tell(CAUSES["reboot"]), stays(host, is_heard=False)) == ("", 600)
     proposal = Proposal(FIRST, Output(), (), 1, 1, 0.0, 195.0)
     assert host.step(events.Captured, proposal, events.Copy(FIRST, 0, 0, in_memory=True)) == "PersistCopy"
+
+
+@pytest.mark.parametrize("is_signalled", [False, True])
+def test_a_capture_is_doubted_for_as_long_as_process_1_may_hold_back_an_exit(is_signalled):
+    host = Script(sees_signals=False).run()
+    host.wait(1000)
+    assert "Capture" in host.step(events.SafePoint)
+    host.tell(CAUSES["reboot"])
+    host.captured(FIRST)
+    host.wait(0.9 + LONGEST_STRAGGLER_SECONDS)  # its handler's time, and then process 1's
+    assert host.instance.proposal is None
+    if is_signalled:
+        host.step(events.Stopped, SUCCESS)
+    host.wait(0.2)
+    assert (host.instance.proposal is None) == is_signalled

@@ -1,4 +1,4 @@
-"""The paths that every job sees, on any host."""
+"""The paths that every job sees, on any host, and what else its sandbox and the agent must agree on."""
 
 WORK = "/work"
 OWN_SOFTWARE = "/software"
@@ -16,3 +16,4 @@ SOFTWARE = ("/usr", "/bin", "/sbin", "/lib", "/lib32", "/lib64", "/etc/alternati
 OFFER_PATH = "safe-point"  # an empty file in the control folder
 OFFER_DESCRIPTOR = 7  # scripts use it least: 3 to 5 are their first choices, and 8 and 9 hold their locks
 BACKGROUND_PATH = "background"  # an empty file in the control folder, which jobs written for 0.4.0 read
+LONGEST_STRAGGLER_SECONDS = 2.0  # for which process 1 may hold an exit back, on a host that sees no signals

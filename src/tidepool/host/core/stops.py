@@ -19,6 +19,7 @@ from tidepool.host.core.alarm import Alarm
 from tidepool.host.core.end import FAILURE_DOUBT_SECONDS
 from tidepool.host.core.save import Save, is_with_a_peer
 from tidepool.model.job import Cause, Checkpoint, JobRecord, Outcome
+from tidepool.model.job_paths import LONGEST_STRAGGLER_SECONDS
 from tidepool.model.reasons import NO_HOLDERS, Reason
 from tidepool.policy.freshness import RECENT_SECONDS, Freshness
 
@@ -159,7 +160,8 @@ class LastSave:
 
     def follow(self, alarm: Alarm, now: float, *, is_running: bool) -> None:
         """Call only between captures, since no signal takes effect while the job is stopped."""
-        self.waits_until = min(self.waits_until, now + FAILURE_DOUBT_SECONDS)
+        unheard = LONGEST_STRAGGLER_SECONDS if self.doubts_capture else 0.0
+        self.waits_until = min(self.waits_until, now + FAILURE_DOUBT_SECONDS + unheard)
         works_until = self.works_until if is_running and self.stop.may_work_on else -inf
         self.is_due = alarm.has_come(max(self.waits_until, works_until), now)
 

@@ -14,6 +14,7 @@ import time
 from tidepool.drivers.sandbox.init import seccomp, sleeper
 from tidepool.drivers.sandbox.init.exits import RESTART_CODE, Exits
 from tidepool.drivers.sandbox.init.procfs import is_alive, read_proc
+from tidepool.model.job_paths import LONGEST_STRAGGLER_SECONDS
 
 TYPE_CHECKING = False  # importing `typing` would slow every start, and so would the enums of `signal`
 if TYPE_CHECKING:
@@ -31,7 +32,7 @@ FINISH = signal.SIGUSR1  # from the agent, once the job's last processes have ha
 REQUEST = signal.SIGUSR2  # from the agent, once it has sent one
 AWAITED = {signal.SIGCHLD, FINISH, REQUEST, *TERMINATIONS}
 STRAGGLER_SECONDS = 0.02  # what signals processes one by one may reach the job before this process
-STRAGGLER_SHARE, LONGEST_STRAGGLER_SECONDS = 0.5, 2.0  # of the run, if nothing else would notice
+STRAGGLER_SHARE = 0.5  # of the run, if nothing else would notice
 USUAL_STACK_BYTES = 8 << 20
 FIRST_VICTIM = 1000  # the highest oom_score_adj
 SEGMENTS = "/proc/sysvipc/shm"
