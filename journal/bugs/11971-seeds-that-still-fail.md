@@ -2,7 +2,7 @@
 
 State: open. Neither the product nor a check was changed for these.
 
-**Found by** fresh seeds of `python -m drills.chaos`. 8 of 6,100 failed, over eight modes. A seed replays only on the same code.
+**Found by** fresh seeds of `python -m drills.chaos`. 7 of 6,100 failed, over eight modes. A seed replays only on the same code.
 
 | Commit and options | Fails | By its trace |
 |---|---|---|
