@@ -11,6 +11,7 @@ Independent testers' scripts each show one bug on real processes. They are not i
 | Of 0.6.0's bugs, 10101 to 10505 | eabf0e59 | 109 of 109 | That of Java's memory passes only because `edit` now says what it cannot do ([10213](bugs/10213-raised-limit-does-not-reach-all.md)). |
 | Of earlier releases' bugs | a5bcb883 | 310 of 345 | 22 are [those that 0.6.0 did not pass](checking-0.6.md). 12 could not set up, for want of a program or a setting, among them all seven that boot a desktop. One ran out of time under a load of 70, and passed alone. |
 | All of them | ed04a24c | 420 of 454 | Every script of 0.6.0's bugs is right. The others are the same 22, and 12 that could not set up: three lack LaTeX, Mono or Maxima, one a plugin, one 0.4.0, and seven a checkout for their desktops. |
+| The controls of 0.6.0's bugs | 6d15a10d | 109 of 109 | |
 
 ## What independent testing found
 
