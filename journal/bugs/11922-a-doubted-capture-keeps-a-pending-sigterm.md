@@ -13,3 +13,5 @@ State: fixed. It gave a wrong answer, which 0.6.0 did not (2 of 2).
 **Left.** A handler that takes over a second still outlasts the doubt. That is [201](201-signal-for-one-process.md).
 
 **Test.** `test_a_capture_is_doubted_for_as_long_as_process_1_may_hold_back_an_exit` in `tests/host/test_stops.py`.
+
+An older test in `tests/host/test_snapshot_core.py` wanted the capture to count after one second, which was this bug. It now waits out the exit's delay too, and requires doubt until then.

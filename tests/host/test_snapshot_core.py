@@ -7,6 +7,7 @@ from tests.host.test_host_core import FIRST, SECOND, Script, saved
 from tidepool.host.core import events
 from tidepool.model.host_messages import Due
 from tidepool.model.job import Cause, Outcome, Output, Proposal
+from tidepool.model.job_paths import LONGEST_STRAGGLER_SECONDS
 from tidepool.model.spec import SNAPSHOT, JobSpec
 
 SPEC = JobSpec(("true",), checkpoint=SNAPSHOT)
@@ -93,6 +94,8 @@ def test_a_snapshot_under_way_as_the_agent_stops_counts_once_the_job_has_outlive
     assert host.tell(events.Leaving()) == "Hurry"
     host.wait(3)
     host.captured(FIRST)
+    assert host.instance.proposal is None
+    host.wait(LONGEST_STRAGGLER_SECONDS)  # for which process 1 may hold its exit back
     assert host.instance.proposal is None
     if is_killed_too:
         host.step(events.Stopped, Outcome(Cause.EXITED, 0))
