@@ -86,8 +86,8 @@ def test_a_snapshot_that_does_not_end_is_reported_until_it_does():
     assert not host.instance.trouble
 
 
-@pytest.mark.parametrize("is_killed_too", [False, True])
-def test_a_snapshot_under_way_as_the_agent_stops_counts_once_the_job_has_outlived_its_pause(is_killed_too):
+@pytest.mark.parametrize("dies_after", [None, 0.0, LONGEST_STRAGGLER_SECONDS])
+def test_a_snapshot_under_way_as_the_agent_stops_counts_once_the_job_has_outlived_its_pause(dies_after):
     host = Script(spec=SPEC).run()
     host.wait(30)
     assert host.step(events.SafePoint) == "Capture"
@@ -95,12 +95,13 @@ def test_a_snapshot_under_way_as_the_agent_stops_counts_once_the_job_has_outlive
     host.wait(3)
     host.captured(FIRST)
     assert host.instance.proposal is None
-    host.wait(LONGEST_STRAGGLER_SECONDS)  # for which process 1 may hold its exit back
-    assert host.instance.proposal is None
-    if is_killed_too:
+    if dies_after != 0:
+        host.wait(LONGEST_STRAGGLER_SECONDS)  # for which process 1 may hold its exit back
+        assert host.instance.proposal is None
+    if dies_after is not None:
         host.step(events.Stopped, Outcome(Cause.EXITED, 0))
-    host.wait(1)
-    if is_killed_too:
+    host.wait(1 + LONGEST_STRAGGLER_SECONDS * (dies_after == 0))
+    if dies_after is not None:
         assert (host.instance.proposal, host.instance.ending.outcome.cause) == (None, Cause.LOST)
     else:
         assert host.instance.proposal.checkpoint == FIRST and not host.instance.ending
